@@ -96,6 +96,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [kernel-paths.md](kernel-paths.md): Fibre Channel, through the kernel's paths.
 - [iscsi-paths.md](iscsi-paths.md): several portals with one active path, and noticing a controller that has hung.
 - [waiting-for-old-sessions.md](waiting-for-old-sessions.md): one verdict on whether an owner may write yet, and why LIO needs one portal group.
+- [hidden-sessions.md](hidden-sessions.md): how a command window shows that LIO may be closing a session by itself.
 - [shared-iscsi-sessions.md](shared-iscsi-sessions.md): two sessions for all of a target's LUNs, and the write that such a session lets past a fence.
 - [shared-ceph-clients.md](shared-ceph-clients.md): four clients for all of a pool's images, although a ban hits a whole client.
 - [ceph.md](ceph.md): making a fence that only rises out of Ceph's blocklist, and handing over without it.

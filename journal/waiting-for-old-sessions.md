@@ -48,10 +48,6 @@ of vouches was rejected: a host that was cut off from etcd could have taken an o
 
 ## What is left
 
-- **LIO closes a stalled session by itself, and then its socket is lost too.** That happens if the owner dies, restarts or gives the disk up, or if that path
-  fails or hangs. By LIO's source, both searches of a login skip such a session, and reservations outlive sessions, so a successor has nothing to look at.
-  A second reader, a model that had not written this, agrees where the owner dies or loses that path, and does not agree otherwise. With the owner alive and holding the socket, `disk migrate --to`, `--finish` and a drain
-  all exited with 0, and old data landed, in one run. The owner could refuse that hand-over, or pass its wait on, and a restart could keep the socket in systemd's store. Neither has been tried.
-  `still_open_…` in `crates/array/tests/iscsi_closed.rs` shows the loss.
+- A session that LIO closes by itself is hidden from logins. [Its command window shows that](hidden-sessions.md), apart from the cases listed there.
 - The superblock's slots and the fence's copy still do not wait. No run has shown a stalled one to do harm, and the wait would let one dead path stop a fail-over.
 - A LIO that has changed both its company id and its vendor is treated as another target.

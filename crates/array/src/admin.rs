@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tandem_log::{Epoch, HostId, SECTOR_BYTES};
 use tandem_protocol::recovery::{JournalSuperblock, VolumeFacts};
-use tandem_protocol::{DiskSpec, Entry, Growth, Refusal, Token, Volume};
+use tandem_protocol::{DataSession, DiskSpec, Entry, Growth, Refusal, Token, Volume};
 
 use crate::backend::Backend;
 use crate::carrier::messages::Path;
@@ -442,6 +442,20 @@ impl ArrayAdmin {
         let driver = self.of(volume)?;
         let Some(lun) = driver.reserved() else { return Ok(()) };
         lun.end_sessions_of(host, initiator, lost_portal).await
+    }
+
+    /// Comes after [`Self::end_sessions`], and succeeds if LIO cannot have hidden this session from that.
+    pub async fn check_not_hidden(
+        &self,
+        volume: &Volume,
+        session: &DataSession,
+    ) -> Result<(), AdminError> {
+        if session.is_hidden {
+            return Err(AdminError::Refused(DataSession::HIDDEN.into()));
+        }
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.paths() else { return Ok(()) };
+        lun.check_window(&session.window).await
     }
 
     /// Zeroes what [`Self::find_foreign_data`] would take for data in the journal of a disk at rest. `epoch` is

@@ -13,7 +13,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId};
-use tandem_protocol::{ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, SessionsOf, Token, Volume};
+use tandem_protocol::{
+    ArrayError, ArrayOp, DiskOnVolume, Growth, OpId, SessionsOf, Token, Volume, Window,
+};
 
 use crate::recheck::Recheck;
 use crate::{AdminError, Adopted, BadUri, FenceTrial, OutdatedLogins, VolumeInfo};
@@ -162,6 +164,9 @@ pub(crate) trait Portals: Sync {
 
     /// Checks that no portal that is not `known` makes the volume's writes depend on more paths than one.
     async fn check_groups(&self, known: &[String]) -> Result<(), AdminError>;
+
+    /// Does for a command what [`SessionsOf::Hidden`] does for a host.
+    async fn check_window(&self, window: &Window) -> Result<(), AdminError>;
 }
 
 /// A volume that Tandem sizes, and whose journal takes none of its own space.

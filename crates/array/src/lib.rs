@@ -31,6 +31,8 @@ pub mod wire;
 pub use admin::ArrayAdmin;
 pub use client::ArrayClient;
 pub use contents::CutOff;
+#[doc(hidden)]
+pub use iscsi::count_target_ports;
 pub use journal_area::ForeignData;
 pub use labels::Label;
 pub use machine::initiator_name;

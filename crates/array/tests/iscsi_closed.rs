@@ -8,10 +8,10 @@ mod common;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
-use common::{Host, block_on, despite_silence, is_broken, token, write};
+use common::{Host, Outcome, block_on, despite_silence, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, Fabric, wait_for, wait_until};
-use tandem_protocol::{ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, JOURNAL_BYTES, SessionsOf, Token, Volume, Window};
 
 const DISK_BYTES: u64 = 32 << 20;
 /// It starts at the second portal, since its connection number is odd. An even one starts at the first.
@@ -184,21 +184,118 @@ fn a_second_name_that_lio_no_longer_admits_has_not_ended() {
     }
 }
 
-/// A login skips a session that LIO is closing by itself, and only the dead owner had that session's socket. See
-/// journal/waiting-for-old-sessions.md.
-#[test]
-fn still_open_a_dead_owners_stalled_write_lands_on_new_data_if_lio_was_closing_its_session() {
+fn with_access_lists() -> Target {
     let (target, name) = (Target::with_one_group(), initiator_name());
     target.fabric.admit_only(1, &[name, &format!("{name}.second")]).unwrap();
-    let old = target.stalled_owner();
-    let lists = Fabric::portal_group(1) + "/acls/*";
-    let widen = format!("for list in {lists}; do (echo 256 >$list/cmdsn_depth &); done");
-    target.fabric.run(&widen).unwrap();
+    target
+}
+
+fn window(host: &mut Host, token: Token) -> Window {
+    Window::from_answer(&host.run(token, ArrayOp::Probe).unwrap()).unwrap()
+}
+
+/// The host `old` with a write in the drive, and the window of that write's session.
+fn stalled_owner_and_its_window(target: &Target) -> (Host, Window) {
+    let mut old = target.stalled_owner();
+    let window = window(&mut old, OLD);
+    (old, window)
+}
+
+fn end_hidden(host: &mut Host, window: &Window) -> Outcome {
+    despite_silence(|| host.end_sessions(SessionsOf::Hidden(window.clone())))
+}
+
+#[test]
+fn a_successor_sees_that_lio_may_hide_a_dead_owners_session_if_its_window_has_changed() {
+    let target = with_access_lists();
+    let (old, window) = stalled_owner_and_its_window(&target);
+    assert_eq!((window.commands, window.group), (64, Some(1)), "those are LIO's defaults");
+    let mut bystander = Host::on(target.volume.clone(), ClientOptions::default());
+    end_hidden(&mut bystander, &window).unwrap();
+
+    target.fabric.change_windows(1, 256).unwrap();
+    target.fabric.wait_for_a_closing_connection().unwrap();
+    drop(old);
+    // LIO takes no further change before the first has ended.
+    let list = format!("{}/acls/{}", Fabric::portal_group(1), window.initiator);
+    target.fabric.run(&format!("(echo 64 >{list}/cmdsn_depth &)")).unwrap();
+
+    let mut new = target.host("new", token(2, 0));
+    new.must_end_sessions(predecessor());
+    let why = end_hidden(&mut new, &window).unwrap_err().to_string();
+    assert!(why.contains("from 64 to 256"), "{why}");
+}
+
+#[test]
+fn a_window_is_compared_only_in_its_own_portal_group_of_lio() {
+    let target = Target::with_two_groups();
+    let window = window(&mut target.host("old", OLD), OLD);
+    let mut new = target.host("new", token(2, 0));
+    end_hidden(&mut new, &window).unwrap();
+    // It is as if the session's portal had led to a third group then.
+    let why = end_hidden(&mut new, &Window { group: Some(3), ..window }).unwrap_err().to_string();
+    assert!(why.contains("not in the session's portal group"), "{why}");
+}
+
+/// Returns how the ending goes once the owner has given the socket of its stalled write up.
+fn lose_a_path(target: &Target, owner: &mut Host, fault: CableFault) -> Outcome {
+    target.cable.fail(fault).unwrap();
+    wait_until("the session's end", || is_broken(&owner.run(OLD, ArrayOp::Probe))).unwrap();
+    owner.release(OLD);
+    owner.fence(token(1, 2));
+    let has_socket = |why: &ArrayError| why.to_string().contains("still holds a connection");
+    let end = || match despite_silence(|| owner.end_sessions(SessionsOf::EarlierTokens)) {
+        Err(why) if has_socket(&why) => Err(why.into()),
+        ended => Ok(ended),
+    };
+    wait_for("the socket's end", end).unwrap()
+}
+
+fn an_owner_that_loses_a_hidden_sessions_path_waits_for_a_vouch(fault: CableFault) {
+    let target = with_access_lists();
+    let mut owner = target.stalled_owner();
+    target.fabric.change_windows(1, 256).unwrap();
+    target.fabric.wait_for_a_closing_connection().unwrap();
+    let why = lose_a_path(&target, &mut owner, fault).unwrap_err().to_string();
+    assert!(why.contains("from 64 to 256"), "{why}");
+    owner.end_sessions(SessionsOf::Vouched).unwrap();
+    owner.must_end_sessions(SessionsOf::EarlierTokens);
+}
+
+#[test]
+fn an_owner_waits_if_lio_hides_a_session_whose_path_then_hangs() {
+    an_owner_that_loses_a_hidden_sessions_path_waits_for_a_vouch(CableFault::Silent);
+}
+
+#[test]
+fn an_owner_waits_if_lio_hides_a_session_whose_path_is_then_cut() {
+    an_owner_that_loses_a_hidden_sessions_path_waits_for_a_vouch(CableFault::Cut);
+}
+
+/// The write never reaches the target.
+#[test]
+fn a_path_that_is_cut_with_a_write_unanswered_holds_up_nothing_if_lios_window_is_unchanged() {
+    let target = with_access_lists();
+    let mut owner = target.host("old", OLD);
+    target.cable.fail(CableFault::Cut).unwrap();
+    owner.submit(OLD, write(0, 1, 512));
+    lose_a_path(&target, &mut owner, CableFault::Cut).unwrap();
+    target.overwrite(&mut owner, token(1, 2));
+}
+
+/// A login skips a session that LIO is closing by itself, the new list has the old window, and only the dead owner had
+/// that session's socket. See journal/waiting-for-old-sessions.md.
+#[test]
+fn still_open_a_dead_owners_stalled_write_lands_on_new_data_if_lio_replaces_its_access_list() {
+    let target = with_access_lists();
+    let (old, window) = stalled_owner_and_its_window(&target);
+    target.fabric.replace_access_list(1, &window.initiator).unwrap();
     target.fabric.wait_for_a_closing_connection().unwrap();
     drop(old);
 
     let mut new = target.host("new", token(2, 0));
     new.must_end_sessions(predecessor());
+    new.must_end_sessions(SessionsOf::Hidden(window));
     target.overwrite(&mut new, token(2, 0));
     target.fabric.release_writes().unwrap();
     wait_until("the stalled write", || target.first_byte() == 1).unwrap();

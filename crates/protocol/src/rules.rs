@@ -219,6 +219,8 @@ pub enum Rule {
     EndSessions,
     /// It writes no data to the LUN until it has ended them at one portal, or the target has refused that.
     EndSessionsFirst,
+    /// On LIO, an ending does not count if the session's command window has changed, or its host has seen it hidden.
+    DoubtHiddenSession,
     /// On Ceph, the fence stops naming a client only once that is blocklisted, or has let go itself.
     BlocklistHolder,
     /// A Ceph client lets go only if none of its writes can still land.

@@ -142,3 +142,128 @@ fn an_owner_that_cannot_end_its_earlier_runs_sessions_writes_after_a_vouch_for_e
     }
     Ok(())
 }
+
+fn attached_on_lio(seed: u64) -> Verdict<World> {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].put_on_a_lun();
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, seed);
+    world.grant_window(DISK, 64);
+    world.attach(OLD, DISK)?;
+    world.write(OLD, DISK, 0..8)?;
+    Ok(world)
+}
+
+fn hide_a_write(world: &mut World, window: u32) -> Verdict {
+    hold_a_write(world)?;
+    world.grant_window(DISK, window);
+    world.hide_sessions(DISK);
+    world.lift(Fault::ArrayStalls(OLD));
+    Ok(())
+}
+
+/// Checks that a write at `owner` waits for the hidden one, and goes on once that has landed and `mend` has run.
+fn check_that_a_write_waits(world: &mut World, owner: Node, mend: fn(&mut World)) -> Verdict {
+    let connection = world.connect(owner, DISK).expect("the owner exports the disk");
+    let write = world.ask(connection, Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(40))?);
+    assert!(world.end_hidden_sessions()? > 0);
+    mend(world);
+    assert!(world.succeeds(write, secs(30))?);
+    Ok(())
+}
+
+fn vouch(world: &mut World) {
+    world.edit_entry(DISK, |entry| assert!(entry.vouch_for_sessions_of(OLD.id())));
+}
+
+#[test]
+fn a_new_owner_waits_until_the_old_one_sees_its_hidden_session_end() -> Verdict {
+    let mut world = attached_on_lio(9)?;
+    hide_a_write(&mut world, 256)?;
+    world.attach(NEW, DISK)?;
+    check_that_a_write_waits(&mut world, NEW, |_| {})
+}
+
+#[test]
+fn a_restarted_owner_waits_for_a_vouch_if_its_window_has_changed() -> Verdict {
+    let mut world = attached_on_lio(10)?;
+    hide_a_write(&mut world, 256)?;
+    for _ in 0..2 {
+        world.inject(Fault::Down(OLD));
+        world.lift(Fault::Down(OLD));
+        world.run_for(secs(30))?;
+    }
+    check_that_a_write_waits(&mut world, OLD, vouch)
+}
+
+#[test]
+fn an_owner_that_has_seen_its_session_hidden_tells_its_successor_although_the_window_is_unchanged()
+-> Verdict {
+    let mut world = attached_on_lio(11)?;
+    hide_a_write(&mut world, 64)?;
+    world.run_for(secs(5))?;
+    world.inject(Fault::Down(OLD));
+    world.attach(NEW, DISK)?;
+    check_that_a_write_waits(&mut world, NEW, vouch)
+}
+
+#[test]
+fn a_change_of_an_idle_owners_window_does_not_hold_up_a_later_fail_over() -> Verdict {
+    let mut world = attached_on_lio(12)?;
+    world.run_for(secs(10))?;
+    world.grant_window(DISK, 256);
+    world.hide_sessions(DISK);
+    world.run_for(secs(90))?;
+    world.inject(Fault::Down(OLD));
+    world.attach(NEW, DISK)?;
+    world.write(NEW, DISK, 0..8)?;
+    assert_eq!(former(&world), []);
+    Ok(())
+}
+
+#[test]
+fn writes_to_lio_go_on_without_the_registry_and_their_window_is_recorded_afterwards() -> Verdict {
+    let mut world = attached_on_lio(13)?;
+    let recorded =
+        |world: &World| world.entry(DISK).data_session.as_ref().map(|it| it.window.commands);
+    world.inject(Fault::RegistryCut(OLD));
+    world.grant_window(DISK, 256);
+    world.hide_sessions(DISK);
+    world.write(OLD, DISK, 0..8)?;
+    assert_eq!(recorded(&world), Some(64));
+    world.lift(Fault::RegistryCut(OLD));
+    world.run_for(secs(20))?;
+    assert_eq!(recorded(&world), Some(256));
+    Ok(())
+}
+
+#[test]
+fn a_clean_shutdown_has_the_entry_forget_its_session_only_if_every_write_was_answered() -> Verdict {
+    for (is_stalled, is_hidden) in [(false, false), (true, false), (true, true)] {
+        let mut layout = Layout::plain(3);
+        layout.disks[0].put_on_a_lun();
+        layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+        let mut world = World::new(layout, 14);
+        world.grant_window(DISK, 64);
+        world.attach(OLD, DISK)?;
+        world.write(OLD, DISK, 0..8)?;
+        world.require(OLD, Command::Drain(DISK))?;
+        world.write(OLD, DISK, 0..8)?;
+        world.run_for(secs(1))?;
+        if is_stalled {
+            world.inject(Fault::ArrayStalls(OLD));
+            world.command(OLD, Command::Drain(DISK));
+            world.run_for(ms(200))?;
+        }
+        if is_hidden {
+            world.hide_sessions(DISK);
+            world.lift(Fault::ArrayStalls(OLD));
+        }
+        assert!(world.entry(DISK).data_session.is_some());
+        world.require(OLD, Command::Shutdown)?;
+        let entry = world.entry(DISK);
+        assert_eq!((entry.owner, entry.data_session.is_some()), (None, is_stalled));
+    }
+    Ok(())
+}

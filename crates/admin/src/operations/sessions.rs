@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tandem_array::{AdminError, VolumeUri};
 use tandem_log::HostId;
-use tandem_protocol::{Entry, Login, Volume};
+use tandem_protocol::{Entry, Login};
 use tandem_registry::Disk;
 use tokio::time::sleep;
 
@@ -52,7 +52,7 @@ impl Operator {
         let is_in_kernel =
             entry.spec.volume.uri.parse().is_ok_and(|it: VolumeUri| it.is_in_kernel());
         for login @ Login { host, .. } in entry.logins.iter() {
-            let Err(why) = self.end_login(&entry.spec.volume, login).await else { continue };
+            let Err(why) = self.end_login(entry, login).await else { continue };
             // The host may have ended them itself meanwhile. On a kernel path nobody else can.
             let failed_at = Instant::now();
             while self.disk(name).await?.entry.logins.iter().any(|it| it == login) {
@@ -69,7 +69,7 @@ impl Operator {
     /// that nobody can end stay listed.
     pub(super) async fn end_forgotten_sessions(&self, entry: &Entry) -> Result<()> {
         for login @ Login { host, .. } in entry.logins.iter().filter(|it| it.initiator.is_some()) {
-            self.end_login(&entry.spec.volume, login).await.map_err(|why| {
+            self.end_login(entry, login).await.map_err(|why| {
                 Error::Volume(AdminError::Refused(format!(
                     "the LUN keeps its reservation, because an old write of {host} may still be on its way, and its \
                      sessions could not be ended: {why}. Repeat this when that is mended. Or, if the target lists no \
@@ -84,7 +84,7 @@ impl Operator {
     /// cannot be ended, it stays listed for the disk's first owner, or for `disk remove`.
     pub(super) async fn end_adding_sessions(&self, first: &Entry) -> Result<()> {
         for login in first.logins.iter().filter(|it| it.initiator.is_some()) {
-            if self.end_login(&first.spec.volume, login).await.is_err() {
+            if self.end_login(first, login).await.is_err() {
                 return Ok(());
             }
         }
@@ -111,12 +111,16 @@ impl Operator {
         Ok(())
     }
 
-    async fn end_login(&self, volume: &Volume, login: &Login) -> std::result::Result<(), String> {
+    async fn end_login(&self, entry: &Entry, login: &Login) -> std::result::Result<(), String> {
         let Login { host, initiator, lost_portal, .. } = login;
         self.note(format!("the sessions of {host} have yet to end"));
         let initiator = initiator.as_ref().ok_or(UNKNOWN)?;
-        let ended =
-            self.array().end_sessions(volume, *host, initiator, lost_portal.as_deref()).await;
-        ended.map_err(|error| error.to_string())
+        let (array, volume) = (self.array(), &entry.spec.volume);
+        let end = async {
+            array.end_sessions(volume, *host, initiator, lost_portal.as_deref()).await?;
+            let Some(session) = entry.data_session_of(*host) else { return Ok(()) };
+            array.check_not_hidden(volume, session).await
+        };
+        end.await.map_err(|error| error.to_string())
     }
 }

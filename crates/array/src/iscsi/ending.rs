@@ -5,6 +5,7 @@
 
 mod before_writing;
 mod verdict;
+mod window;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{HashMap, HashSet};
@@ -12,6 +13,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tandem_log::HostId;
+use tandem_protocol::Window;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -49,6 +51,11 @@ enum Step {
         initiator: String,
     },
     Login(Nexus),
+    /// Asking which command window a name is granted at this portal.
+    Window {
+        portal: String,
+        initiator: String,
+    },
 }
 
 #[derive(Default)]
@@ -57,6 +64,8 @@ struct Progress {
     done_at: Cell<Option<Instant>>,
     /// The portal group that the last login of a [`Step::Login`] has reached.
     group: Cell<Option<u16>>,
+    /// What the last [`Step::Window`] has found.
+    window: RefCell<Option<Window>>,
     /// Held during a try. It has the last failure: when, with which password, and why.
     trying: Mutex<Option<(Instant, Option<Chap>, LoginFailure)>>,
 }
@@ -117,7 +126,7 @@ impl Endings {
                 continue;
             }
             match self.end_after_trial(nexus, lun, *since, asked_at).await {
-                Ok(()) => old.check_closed().await?,
+                Ok(()) => self.check_closed(lun, old, portal).await?,
                 Err(failure) => failures.push((portal, failure.fault)),
             }
         }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Instant;
 
 use tandem_log::{DiskId, Epoch};
-use tandem_protocol::SessionsOf;
+use tandem_protocol::{SessionsOf, Window};
 use tokio::sync::watch;
 
 use super::ending::OldSession;
@@ -95,6 +95,11 @@ impl History {
     /// When this epoch first fenced the LUN, and through which session it last did.
     pub(super) fn fence(&self) -> Option<(Instant, Rc<SessionState>)> {
         self.fence.borrow().clone()
+    }
+
+    /// That of the last fence's session, if the target is LIO.
+    pub(super) fn window(&self) -> Option<Window> {
+        self.fence().filter(|_| self.kind.get().is_some_and(Kind::is_lio))?.1.window()
     }
 
     pub(super) fn note_fence(&self, side: Side, session: &Rc<SessionState>) {

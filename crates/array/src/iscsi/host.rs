@@ -108,6 +108,10 @@ impl OwnSessions {
                         .await;
                 }
                 SessionsOf::Vouched => return Ok(()),
+                SessionsOf::Hidden(window) => {
+                    let own_portal = history.fence().map(|(_, it)| it.nexus.portal.clone());
+                    return endings.check_window(&lun, window, own_portal.as_deref()).await;
+                }
                 // A repeat leaves out what has worked. That host may be alive, and have other LUNs.
                 SessionsOf::Host { host, initiator } => {
                     let request = (whose.clone(), lost_portal);

@@ -57,7 +57,7 @@ pub(super) async fn has_lios_vendor(lun: &impl Nexus) -> Result<bool, Fault> {
 }
 
 /// Counts the ports in a whole answer to REPORT TARGET PORT GROUPS. LIO has one for each portal group that maps the LUN.
-fn count_target_ports(report: &[u8]) -> Option<usize> {
+pub fn count_target_ports(report: &[u8]) -> Option<usize> {
     let (mut rest, mut count) = (report.get(4..)?.get(..field(report, 0, 4).ok()? as usize)?, 0);
     while !rest.is_empty() {
         let ports = usize::from(*rest.get(7)?);

@@ -26,19 +26,20 @@ use std::time::Instant;
 use async_trait::async_trait;
 use futures_util::future::LocalBoxFuture;
 use tandem_log::{Epoch, HostId};
-use tandem_protocol::{ArrayError, DiskOnVolume, SessionsOf, Token};
+use tandem_protocol::{ArrayError, DiskOnVolume, SessionsOf, Token, Window};
 
 use self::caller::Caller;
 use self::channel::Channel;
 use self::ending::Endings;
 pub(crate) use self::host::OwnSessions;
+pub use self::kind::count_target_ports;
 use self::names::initiator_name;
 use self::pair::Side;
 pub(crate) use self::uri::Lun;
 use self::uri::Target;
 use crate::backend::{Connect, OnHost, Portals, Session};
-use crate::lun::Transport;
 use crate::lun::look::{Look, Taken};
+use crate::lun::{Transport, on_own_thread};
 use crate::scsi::Fault;
 use crate::scsi::reservation::Key;
 use crate::{AdminError, BadUri};
@@ -79,6 +80,10 @@ impl Transport for Target {
 
     async fn take(look: Look<Self>, lun: &Lun, key: Key) -> Result<Taken<Self::Link>, Fault> {
         initiator::take(look, lun, key).await
+    }
+
+    fn window(caller: &Caller) -> Option<Window> {
+        caller.history.window()
     }
 
     async fn check_paths(lun: &Lun) -> Result<Option<Key>, Fault> {
@@ -123,6 +128,13 @@ impl Portals for Lun {
 
     async fn check_groups(&self, known: &[String]) -> Result<(), AdminError> {
         path::check_groups(self.clone(), known.to_vec()).await
+    }
+
+    async fn check_window(&self, window: &Window) -> Result<(), AdminError> {
+        let window = window.clone();
+        let check =
+            async move |lun: &Lun| Endings::default().check_window(lun, &window, None).await;
+        on_own_thread(self.clone(), check).await
     }
 }
 

@@ -23,6 +23,11 @@ pub(super) struct SessionName {
 }
 
 impl SessionName {
+    /// A name whose login ends no session.
+    pub(super) fn of_nobody(initiator: &str) -> Self {
+        Self { initiator: initiator.into(), isid: random_isid(), is_optional: false }
+    }
+
     /// A name that the same access lists admit, and whose login ends no session.
     pub(super) fn with_random_isid(&self) -> Self {
         Self { initiator: self.initiator.clone(), isid: random_isid(), ..*self }

@@ -43,6 +43,11 @@ const TRANSFER_TAG: Range<usize> = 20..24;
 const NOP_IN: u8 = 0x20;
 const SCSI_RESPONSE: u8 = 0x21;
 const LOGIN_RESPONSE: u8 = 0x23;
+const DATA_IN: u8 = 0x25;
+/// The flag of a Data-In that has its command's status.
+const HAS_STATUS: u8 = 0x01;
+/// Where a PDU has its Initiator Task Tag. A ping that has all ones there answers nothing.
+const TASK_TAG: Range<usize> = 16..20;
 /// The flags of the login response that begins the full feature phase: transit, and the next stage.
 const LOGGED_IN: u8 = 0x83;
 
@@ -65,6 +70,8 @@ pub(super) struct Terms {
     granted: AtomicU32,
     /// Its TargetPortalGroupTag. A login replaces sessions only within that group.
     pub portal_group: OnceLock<u16>,
+    /// How many commands it had room for when it answered the first one.
+    pub window: OnceLock<u32>,
     /// It has closed or reset the connection.
     pub has_hung_up: AtomicBool,
 }
@@ -176,11 +183,16 @@ async fn withdraw_chap(
     Ok(target.write_all(&[&header[..], &text].concat()).await?)
 }
 
-/// Returns once the target has closed the connection, or it has broken. It sends nothing, and discards what arrives.
+/// Succeeds once the target has closed or reset the connection, and fails if that breaks in any other way. It sends
+/// nothing, and discards what arrives.
 pub(super) async fn outlast_connection(socket: OwnedFd) -> Result<(), Fault> {
     let (mut stream, mut sink) = (TcpStream::from_std(socket.try_clone()?.into())?, sink());
     tokio::select! {
-        read = copy(&mut stream, &mut sink) => Ok(read.map(drop)?),
+        read = copy(&mut stream, &mut sink) => match read {
+            Err(error) if error.kind() != io::ErrorKind::ConnectionReset => Err(error.into()),
+            // A socket tells of its time-out only once, and then reads as if it had been closed.
+            _ => Ok(liveness::check(socket.as_fd())?),
+        },
         Err(fault) = watch(&socket) => Err(fault),
     }
 }
@@ -265,6 +277,16 @@ impl Answers {
         self.opcode() == SCSI_RESPONSE && self.pdu[2] != 0
     }
 
+    /// Whether the present PDU ends a command or a ping, which frees its place in the window.
+    fn is_last_answer(&self) -> bool {
+        match self.opcode() {
+            SCSI_RESPONSE => true,
+            DATA_IN => self.pdu[1] & HAS_STATUS != 0,
+            NOP_IN => self.pdu[TASK_TAG] != [0xff; 4],
+            _ => false,
+        }
+    }
+
     /// Changes the bytes of the present PDU, from the one at `start`, into what libiscsi is to see.
     fn amend(&self, bytes: &mut [u8], start: usize) {
         for (at, byte) in (start..HEADER_BYTES).zip(bytes) {
@@ -308,6 +330,9 @@ impl Answers {
         }
         // A window never shrinks (RFC 7143, 4.2.2.1).
         let granted = last.wrapping_sub(self.first_number).wrapping_add(1);
+        if self.is_last_answer() {
+            self.terms.window.get_or_init(|| granted.wrapping_sub(1));
+        }
         if is_login || self.terms.free_places(granted) == 0 {
             self.terms.granted.store(granted, Relaxed);
         }
@@ -325,7 +350,6 @@ mod tests {
 
     use super::*;
 
-    const DATA_IN: u8 = 0x25;
     const PAST_THE_LIMIT: Duration = Duration::from_secs(2).saturating_add(liveness::STALE_AFTER);
 
     /// A screen that runs only within `run_until`.

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use tandem_protocol::Window;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::net::lookup_host;
@@ -192,8 +193,12 @@ impl Session {
             }
             if state.may_keep_socket.get() && state.traffic.borrow().owes_a_change() {
                 tokio::select! {
-                    _ = screen::outlast_connection(connection) => {}
+                    biased;
                     () = state.socket_is_gone() => {}
+                    closed = screen::outlast_connection(connection) => if closed.is_err() {
+                        state.socket.send_replace(Socket::Broken);
+                        return;
+                    },
                 }
             }
             state.close_socket();
@@ -268,6 +273,17 @@ impl SessionState {
         self.terms.portal_group.get().copied()
     }
 
+    /// It is known once the target has answered a command or a ping.
+    pub(super) fn window(&self) -> Option<Window> {
+        let (Nexus { name, portal }, group) = (self.nexus.clone(), self.portal_group());
+        Some(Window {
+            initiator: name.initiator,
+            portal,
+            group,
+            commands: *self.terms.window.get()?,
+        })
+    }
+
     /// Says how a login has failed that had its connection.
     fn explain(&self, fault: Fault) -> LoginFailure {
         let (cause, fault) = match fault {
@@ -310,8 +326,10 @@ impl SessionState {
         self.socket.send_replace(Socket::Gone);
     }
 
+    /// Waits until the socket has been closed or has broken.
     pub(super) async fn socket_is_gone(&self) {
-        let _ = self.socket.subscribe().wait_for(|it| *it == Socket::Gone).await;
+        let is_gone = |it: &Socket| matches!(it, Socket::Gone | Socket::Broken);
+        let _ = self.socket.subscribe().wait_for(is_gone).await;
     }
 
     /// Ends every channel, and closes the connection unless its socket is kept. Returns the first reason given.

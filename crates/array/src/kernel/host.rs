@@ -91,7 +91,8 @@ impl OwnPaths {
                 // The fence has waited for their writes in the target, and its reservation outlasts a restart.
                 SessionsOf::Predecessor { .. }
                 | SessionsOf::EarlierTokens
-                | SessionsOf::Vouched => Ok(()),
+                | SessionsOf::Vouched
+                | SessionsOf::Hidden(_) => Ok(()),
                 SessionsOf::Host { host, initiator } if Some(host) != own => {
                     let in_use = tokens.session.borrow().upgrade().map(|it| it.address.clone());
                     end_for_another(&lun, host, &initiator, in_use).await

@@ -174,6 +174,9 @@ impl<T: Transport> Login for LunLogin<T> {
     }
 
     async fn apply(&self, entrance: &Entrance<T>, request: ArrayOp) -> Result<Bytes, ArrayError> {
-        entrance.apply(&self.lun, request).await
+        let wants_window = matches!(request, ArrayOp::Fence | ArrayOp::Probe);
+        let answer = entrance.apply(&self.lun, request).await?;
+        let window = wants_window.then(|| T::window(&self.caller)).flatten();
+        Ok(window.map_or(answer, |it| it.to_answer()))
     }
 }

@@ -22,7 +22,7 @@ use std::ops::Deref;
 use std::rc::Rc;
 
 use tandem_log::{DiskId, HostId};
-use tandem_protocol::VolumeId;
+use tandem_protocol::{VolumeId, Window};
 use tokio::task::{LocalSet, spawn_blocking};
 
 pub(crate) use self::channel::{Channel, LOOK_EVERY, Link};
@@ -75,6 +75,11 @@ pub(crate) trait Transport: Clone + fmt::Display + Send + Sync + 'static {
 
     /// Takes the reservation for `key`. With [`Lun::abort`], no write under a lower key can land afterwards.
     async fn take(look: Look<Self>, lun: &Lun<Self>, key: Key) -> Result<Taken<Self::Link>, Fault>;
+
+    /// The window of the session through which a host's token has fenced, if the target can hide that session.
+    fn window(_: &Self::Caller) -> Option<Window> {
+        None
+    }
 
     /// Checks that every path leads to the LUN, and to the same reservation, and returns its holder.
     async fn check_paths(lun: &Lun<Self>) -> Result<Option<Key>, Fault>;

@@ -75,6 +75,9 @@ pub(crate) enum Fault {
     /// The channel is over, and perhaps its whole session.
     #[error("{0}")]
     Lost(String),
+    /// The target has admitted a login under a session's name, and yet holds that session's connection.
+    #[error("{0}")]
+    HiddenSession(String),
     /// The login must be made again at this portal.
     #[error("it redirects the login to {0}")]
     Redirected(String),
@@ -192,6 +195,9 @@ impl Fault {
             Self::Unsupported(_) => ArrayError::Rejected(self.to_string()),
             Self::Failed { status: 0x02, key, .. } if *key != ABORTED_COMMAND => {
                 ArrayError::Rejected(self.to_string())
+            }
+            Self::HiddenSession(_) => {
+                ArrayError::HiddenSession(format!("cannot use {lun}: {self}"))
             }
             _ => ArrayError::Broken(format!("cannot use {lun}: {self}")),
         }

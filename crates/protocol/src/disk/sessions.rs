@@ -9,12 +9,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use tandem_log::HostId;
 
 use super::Disk;
 use crate::owner::Owner;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
-use crate::{Login, SessionsOf, Urgency};
+use crate::{ArrayError, DataSession, Entry, Login, SessionsOf, Urgency};
 
 /// How long an owner leaves a host that gave the disk up to end its own sessions.
 const GRACE: Duration = Duration::from_secs(15);
@@ -78,6 +79,24 @@ impl Disk {
         });
     }
 
+    /// Comes after the logins that were to end the sessions of `host`, and succeeds if LIO has hidden none from them.
+    /// The array's client judges this run's own sessions by their sockets.
+    pub async fn check_none_is_hidden(
+        &self,
+        entry: &Entry,
+        host: HostId,
+    ) -> Result<(), ArrayError> {
+        let earlier = entry.data_session.as_ref().filter(|it| it.is_earlier_of(host, self.node.me));
+        let Some(session) = earlier.filter(|_| holds(Rule::DoubtHiddenSession)) else {
+            return Ok(());
+        };
+        if session.is_hidden {
+            return Err(ArrayError::Broken(DataSession::HIDDEN.into()));
+        }
+        let (volume, window) = (Arc::new(entry.spec.volume.clone()), session.window.clone());
+        self.node.end_sessions(volume, SessionsOf::Hidden(window), None).await
+    }
+
     /// Returns once the entry no longer lists `login`.
     async fn end_sessions(self: &Rc<Self>, login: &Login, whose: SessionsOf) {
         let listing = || self.entry().filter(|entry| entry.logins.iter().any(|it| it == login));
@@ -88,8 +107,13 @@ impl Disk {
             let Some(entry) = listing() else { return };
             if !has_ended {
                 let volume = Arc::new(entry.spec.volume.clone());
-                match self.node.end_sessions(volume, whose.clone(), login.lost_portal.clone()).await
-                {
+                let end = async {
+                    self.node
+                        .end_sessions(volume, whose.clone(), login.lost_portal.clone())
+                        .await?;
+                    self.check_none_is_hidden(&entry, login.host).await
+                };
+                match end.await {
                     Ok(()) => has_ended = true,
                     Err(why) if pause == FIRST_PAUSE => {
                         let (disk, host) = (&entry.spec.name, login.host);

@@ -93,6 +93,8 @@ impl Entry {
         if !self.spec.volume.traits().sessions_outlive_fence {
             return;
         }
+        // A host that runs 0.6.0 takes others off the list, and leaves this.
+        self.forget_ended_data_session();
         // A host that runs 0.3.0 does not list itself.
         if let Some(open) = self.owner
             && !self.logins.iter().any(|it| it.host == open.host && it.epoch >= open.epoch)
@@ -165,6 +167,7 @@ impl Entry {
     pub fn unlist_login(&mut self, ended: &Login) {
         if self.is_former(ended) {
             self.logins.0.retain(|it| it != ended);
+            self.forget_ended_data_session();
         }
     }
 
@@ -200,6 +203,7 @@ impl Entry {
     pub(crate) fn keep_logins(&mut self, other: &Self) {
         if !self.removed && !self.descends_from(other) {
             other.logins.iter().for_each(|login| self.logins.add(login.clone()));
+            self.data_session = self.data_session.take().or_else(|| other.data_session.clone());
         }
     }
 }

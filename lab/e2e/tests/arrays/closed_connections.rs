@@ -234,20 +234,91 @@ fn destage_waits_while_another_host_ends_the_owners_stalled_session_on_lio() -> 
     site.check_that_the_guests_write_is_kept("h1")
 }
 
-/// A login skips a session that LIO is closing by itself, as it does when an access list's window changes.
-#[test]
-fn destage_waits_for_a_stalled_session_that_lio_itself_is_closing() -> Result<()> {
+/// A login skips a session that LIO is closing by itself, as it does when `change` changes an access list.
+fn with_a_hidden_session(change: impl FnOnce(&Site) -> Result<()>) -> Result<Site> {
     let names = [initiator_name(), &format!("{}.second", initiator_name())];
     let site = Site::new(ONE_GROUP, "write-back", |fabric| fabric.admit_only(1, &names))?;
     let site = site.stall_a_destage()?;
-    let lists = Fabric::portal_group(1) + "/acls/*";
-    site.fabric.run(&format!("for list in {lists}; do (echo 256 >$list/cmdsn_depth &); done"))?;
+    change(&site)?;
     site.fabric.wait_for_a_closing_connection()?;
     site.cables[0].mend();
+    Ok(site)
+}
+
+fn widen(site: &Site) -> Result<()> {
+    site.fabric.change_windows(1, 256)
+}
+
+fn wait_until_status_says(site: &Site, text: &str) -> Result<()> {
+    wait_until(text, || site.cluster.status().is_ok_and(|it| it.to_string().contains(text)))
+}
+
+/// The source sees its socket close when the stall ends, so no operator is needed.
+fn check_that_a_migration_passes_the_wait_on(site: &Site) -> Result<()> {
+    site.cluster.run(&["disk", "migrate", "vm", "--to", "h2"])?;
+    site.cluster.run(&["disk", "migrate", "vm", "--finish"])?;
+    site.check_that_the_guests_write_is_kept("h2")
+}
+
+#[test]
+fn destage_waits_for_a_stalled_session_that_lio_itself_is_closing() -> Result<()> {
+    let site = with_a_hidden_session(widen)?;
     site.check_that_destage_waits("h1")?;
-    let says_why = |status: Value| status.to_string().contains("still holds a connection");
-    wait_until("the wait for the socket", || site.cluster.status().is_ok_and(says_why))?;
+    wait_until_status_says(&site, "still holds a connection")?;
     site.check_that_it_drains_after(|| Ok(()))
+}
+
+#[test]
+fn a_migrations_destination_waits_for_a_session_that_lio_hides() -> Result<()> {
+    check_that_a_migration_passes_the_wait_on(&with_a_hidden_session(widen)?)
+}
+
+#[test]
+fn a_source_tells_its_destination_of_a_session_that_lio_hides_with_its_window_unchanged()
+-> Result<()> {
+    let session = |site: &Site| site.cluster.entry("vm")?.data_session.context("no session");
+    let replace =
+        |site: &Site| site.fabric.replace_access_list(1, &session(site)?.window.initiator);
+    let site = with_a_hidden_session(replace)?;
+    site.check_that_destage_waits("h1")?;
+    wait_until("h1 to see that", || session(&site).is_ok_and(|it| it.is_hidden))?;
+    check_that_a_migration_passes_the_wait_on(&site)
+}
+
+fn a_killed_owners_hidden_session_needs_a_vouch(site: &Site, next_owner: &str) -> Result<()> {
+    site.check_that_destage_waits(next_owner)?;
+    wait_until_status_says(site, "from 64 to 256")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
+#[test]
+fn a_successor_waits_for_a_killed_owners_session_that_lio_hides() -> Result<()> {
+    let site = with_a_hidden_session(|site| widen(site).and(site.cluster.kill("h1")))?;
+    a_killed_owners_hidden_session_needs_a_vouch(&site, "h2")
+}
+
+#[test]
+fn a_restarted_owner_waits_for_its_session_that_lio_hides() -> Result<()> {
+    let site = with_a_hidden_session(|site| widen(site).and(site.cluster.kill("h1")))?;
+    site.cluster.start("h1")?;
+    a_killed_owners_hidden_session_needs_a_vouch(&site, "h1")
+}
+
+#[test]
+fn a_change_of_lios_window_that_its_owner_has_outlived_holds_up_no_fail_over() -> Result<()> {
+    let names = [initiator_name(), &format!("{}.second", initiator_name())];
+    let site = Site::new(ONE_GROUP, "write-through", |fabric| fabric.admit_only(1, &names))?;
+    let mut guest = site.connect("h1")?;
+    guest.write(0, &[2; 512])?;
+    widen(&site)?;
+    let lists = Fabric::portal_group(1) + "/acls/*/cmdsn_depth";
+    site.fabric.wait_for(&format!("! grep -qx 64 {lists}"))?;
+    let window = || site.cluster.entry("vm").ok()?.data_session.map(|it| it.window.commands);
+    wait_until("the new window", || guest.write(0, &[3; 512]).is_ok() && window() == Some(256))?;
+    site.cluster.kill("h1")?;
+    site.connect("h2")?.write(0, &[4; 512])?;
+    ensure!(site.first_byte()? == 4);
+    Ok(())
 }
 
 #[test]

@@ -293,6 +293,8 @@ needed! {
         EndSessions, a_held_write_outlasts_the_reservation => OneOwner;
     a_held_write_lands_on_data_that_was_written_before_its_session_ended:
         EndSessionsFirst, a_sources_held_write_outlasts_the_reservation => OneOwner;
+    a_write_that_lio_hides_lands_on_a_successors_data:
+        DoubtHiddenSession, lio_hides_a_dead_owners_write => OneOwner;
     a_ceph_client_that_is_not_blocklisted_destages_old_over_new: BlocklistHolder, random_run => OneOwner;
     a_write_in_flight_outlasts_a_handover_on_ceph: LetGoOnlyWhenQuiet, random_run => OneOwner;
     an_osd_with_an_old_map_takes_an_old_write: FetchLatestMap, random_run => OneOwner;

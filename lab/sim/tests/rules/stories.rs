@@ -660,6 +660,33 @@ pub fn a_sources_held_write_outlasts_the_reservation(seed: u64) -> Verdict {
     world.run_for(secs(30))
 }
 
+/// A change of the command window has LIO close a dead owner's session, whose write is stalled in the drive.
+pub fn lio_hides_a_dead_owners_write(seed: u64) -> Verdict {
+    let (mut layout, heir) = (Layout::plain(3), Node(1));
+    layout.disks[0].put_on_a_lun();
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, seed);
+    world.grant_window(DISK, 64);
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.require(OWNER, Command::Drain(DISK))?;
+    world.write(OWNER, DISK, 0..8)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayStalls(OWNER));
+    world.command(OWNER, Command::Drain(DISK));
+    world.run_for(ms(200))?;
+    world.grant_window(DISK, 256);
+    world.hide_sessions(DISK);
+    world.inject(Fault::Down(OWNER));
+    world.attach(heir, DISK)?;
+    world.write(heir, DISK, 0..8)?;
+    world.command(heir, Command::Drain(DISK));
+    world.run_for(secs(30))?;
+    world.end_hidden_sessions()?;
+    world.edit_entry(DISK, |entry| assert!(entry.vouch_for_sessions_of(OWNER.id())));
+    world.require(heir, Command::Drain(DISK)).map(drop)
+}
+
 /// A dead owner's write is held up in the network until the LUN has lost its reservation.
 pub fn a_held_write_outlasts_the_reservation(seed: u64) -> Verdict {
     let (mut layout, heir) = (Layout::plain(3), Node(1));

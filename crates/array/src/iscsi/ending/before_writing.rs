@@ -36,23 +36,45 @@ impl OldSession {
             && self.socket() == Socket::Gone
             && self.own.iter().all(|it| it.portal_group() == later.portal_group())
     }
-
-    /// Succeeds once the target has closed the connection, as it does at once when a login has ended the session.
-    pub(in crate::iscsi) async fn check_closed(&self) -> Result<(), Fault> {
-        let Some(own) = self.own.as_ref().filter(|it| it.socket() != Socket::Gone) else {
-            return Ok(());
-        };
-        timeout(PATIENCE, own.socket_is_gone()).await.map_err(|_| {
-            Fault::Lost(format!(
-                "through {}, the target still holds a connection that has a write unanswered. Do not \
-                 restart this host or move this disk until it lets go",
-                self.nexus.portal
-            ))
-        })
-    }
 }
 
 impl Endings {
+    /// Comes after a login under the session's name. It succeeds once the target has closed the connection, as it does at
+    /// once when a login has ended the session. If the socket has broken, the window decides.
+    pub(super) async fn check_closed(
+        &self,
+        lun: &Lun,
+        old: &OldSession,
+        own_portal: &str,
+    ) -> Result<(), Fault> {
+        let Some(own) = &old.own else { return Ok(()) };
+        let _ = timeout(PATIENCE, own.socket_is_gone()).await;
+        let held = format!(
+            "through {}, the target still holds a connection that has a write unanswered. Do not \
+             restart this host until it lets go",
+            old.nexus.portal
+        );
+        match own.socket() {
+            Socket::Gone => Ok(()),
+            Socket::Broken => self.compare_windows(lun, old, own_portal).await,
+            Socket::OpenOnWorkingPath => Err(Fault::HiddenSession(held)),
+            Socket::Open | Socket::OpenOnHungPath => Err(Fault::Lost(held)),
+        }
+    }
+
+    /// A session that has been seen to end is not doubted for a later change of the window.
+    async fn compare_windows(
+        &self,
+        lun: &Lun,
+        old: &OldSession,
+        own_portal: &str,
+    ) -> Result<(), Fault> {
+        let Some(own) = &old.own else { return Ok(()) };
+        let unknown = || Fault::Lost("an old session's command window is unknown".into());
+        let window = own.window().ok_or_else(unknown)?;
+        self.check_window(lun, &window, Some(own_portal)).await.map(|()| own.close_socket())
+    }
+
     /// Succeeds if every session's verdict lets the owner write. It logs in under their names at as many portals as
     /// that takes, starting with `own_portal`.
     pub(in crate::iscsi) async fn end_before_writing(
@@ -90,7 +112,8 @@ impl Endings {
             }
             match judge(old, &failures) {
                 Verdict::WaitForLogin => return Err(Fault::Lost(why())),
-                Verdict::WaitForSocket => old.check_closed().await?,
+                Verdict::WaitForSocket => self.check_closed(lun, old, own_portal).await?,
+                Verdict::CompareWindows => self.compare_windows(lun, old, own_portal).await?,
                 Verdict::Write | Verdict::WriteBehindFence => {
                     old.own.iter().for_each(|it| it.close_socket())
                 }

@@ -4,7 +4,8 @@
 //! write whose connection has closed. Such a write must find no newer data to land on. Reads and the superblock's slots
 //! do not wait, so the disk is served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
 //!
-//! The array's client judges whether a session has ended. If it never can, `disk vouch` ends the wait.
+//! The array's client judges whether a session has ended. If it never can, `disk vouch` ends the wait. On LIO it needs the
+//! entry's [`DataSession`](crate::DataSession) for that, which each owner replaces before it writes.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
@@ -18,11 +19,14 @@ use crate::owner::Claim;
 use crate::rules::{Rule, holds};
 use crate::task::{Signal, unless};
 use crate::volume::superblock::JournalSuperblock;
-use crate::{ArrayError, ArrayOp, Entry, Identity, SessionsOf, Token, Urgency};
+use crate::{ArrayError, ArrayOp, Entry, Identity, SessionsOf, Token, Urgency, Window};
 
 /// How long a write waits for a host that gave the disk up to leave the list by itself. Ending its sessions
 /// makes its other LUNs fence again.
 const GRACE: Duration = Duration::from_secs(2);
+/// How long a write waits for the entry to name its session. A running disk must outlast an outage of the registry, so
+/// the write then goes on, and the entry follows when it can.
+const WAIT_FOR_REGISTRY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Predecessors {
@@ -34,6 +38,12 @@ pub(super) struct Predecessors {
     hold_up_a_write: Cell<bool>,
     changed: Signal,
     failure: RefCell<Option<String>>,
+    /// That of the present token's session, if the target is LIO.
+    window: RefCell<Option<Window>>,
+    /// How many writes of data under `ended_for` the array has not answered.
+    pub(super) unanswered: Cell<u64>,
+    /// The entry may no longer name this claim's session, so no more data may be written.
+    is_shut: Cell<bool>,
 }
 
 /// The hosts whose sessions must end.
@@ -60,6 +70,26 @@ impl Predecessors {
     /// Why writes wait, if an ending has failed.
     pub(super) fn detail(&self) -> Option<String> {
         self.failure.borrow().clone()
+    }
+
+    pub(super) fn note_answer(&self, token: Token) {
+        if self.ended_for.get() == Some(token) {
+            self.unanswered.update(|count| count - 1);
+        }
+    }
+
+    /// Takes the answer to a fence. If the entry has another window for this host, that is replaced even if nothing is
+    /// written. Otherwise a change of the window would hold up the disk's next owner, however long ago it had ended.
+    pub(super) fn note_window(&self, claim: &Claim, window: Option<Window>) {
+        let me = claim.node().me;
+        let is_outdated = |window| {
+            claim.entry().data_session_of(me.host).is_some_and(|it| !it.stands_for(me, window))
+        };
+        if window.as_ref().is_some_and(is_outdated) {
+            self.hold_up_a_write.set(true);
+            self.changed.notify();
+        }
+        self.window.replace(window);
     }
 }
 
@@ -98,29 +128,55 @@ impl FencedVolume {
             }))
             .await;
             let token = self.end_before_writing(claim, Awaited::EarlierTokens).await;
-            predecessors.ended_for.set(Some(token));
+            let window = predecessors.window.borrow().clone();
+            if let Some(window) = window.clone().filter(|_| token == self.token(claim)) {
+                record_data_session(claim, token, window).await;
+            }
+            if predecessors.ended_for.replace(Some(token)) != Some(token) {
+                predecessors.unanswered.set(0);
+            }
             predecessors.failure.take();
-            predecessors.hold_up_a_write.set(false);
+            // A fence that has come meanwhile may have brought another window.
+            predecessors.hold_up_a_write.set(window.is_some() && token != self.token(claim));
             predecessors.changed.notify();
+        }
+    }
+
+    /// For the swap that closes the epoch at a shutdown. If every write has been answered, it has the entry forget this
+    /// run's session, and the claim writes no more data. The window may then be changed while the host is down.
+    pub fn forget_answered_session(&self, claim: &Claim, entry: &mut Entry) {
+        let predecessors = &self.connection.predecessors;
+        let is_answered = predecessors.ended_for.get() == Some(self.token(claim))
+            && predecessors.unanswered.get() == 0;
+        if entry.data_session.take_if(|_| is_answered).is_some() {
+            predecessors.is_shut.set(true);
         }
     }
 
     pub(super) fn must_wait_for_predecessors(&self, claim: &Claim, request: &ArrayOp) -> bool {
         let predecessors = &self.connection.predecessors;
+        let has_ended = predecessors.ended_for.get() == Some(self.token(claim));
+        self.is_data_write(claim, request) && (!has_ended || predecessors.is_shut.get())
+    }
+
+    /// Whether it is a write to a LUN that an old session's write must not land on.
+    pub(super) fn is_data_write(&self, claim: &Claim, request: &ArrayOp) -> bool {
         let (ArrayOp::Write { offset, .. } | ArrayOp::Zero { offset, .. }) = request else {
             return false;
         };
         // A held write of an older counter would land on this one, and pass for a roll-back of the volume.
         let is_counter =
             || JournalSuperblock::counter_sector(&claim.borrow_entry().spec).contains(offset);
-        predecessors.can_have_sessions.get()
-            && predecessors.ended_for.get() != Some(self.token(claim))
+        self.connection.predecessors.can_have_sessions.get()
             && (!self.is_in_superblock(claim, *offset) || is_counter())
     }
 
     /// The connection may have been replaced again by the time that this returns.
     pub(super) async fn wait_for_predecessors(&self) {
         let predecessors = &self.connection.predecessors;
+        if predecessors.is_shut.get() {
+            return std::future::pending().await;
+        }
         let (before, changed) = (predecessors.ended_for.get(), &predecessors.changed);
         if !predecessors.hold_up_a_write.replace(true) {
             changed.notify();
@@ -150,7 +206,7 @@ impl FencedVolume {
     async fn end_before_writing(&self, claim: &Claim, awaited: Awaited) -> Token {
         let (mut backoff, own_host) = (Backoff::default(), claim.node().me.host);
         let host = if let Awaited::Listed(host) = awaited { host } else { own_host };
-        let mut noted = None;
+        let (mut noted, mut hidden) = (None, None);
         loop {
             // An owner that has been replaced would end the sessions of its successor.
             if host != own_host {
@@ -160,11 +216,16 @@ impl FencedVolume {
             let token = self.token(claim);
             let ended = match host == own_host && claim.entry().is_vouched_for(token) {
                 true => end_sessions(claim, [(SessionsOf::Vouched, None)]).await,
-                false => end_sessions(claim, awaited.endings(claim)).await,
+                false => awaited.end(claim).await,
             };
             let Err(why) = ended else { return token };
+            if matches!(why, ArrayError::HiddenSession(_)) && hidden.replace(token) != Some(token) {
+                let me = claim.node().me;
+                note_in_entry(claim, move |entry| entry.note_hidden_session(me, token));
+            }
             if host == own_host && noted.replace(token) != Some(token) {
-                offer_vouch(claim, token);
+                // An owner never leaves the entry's list, so the operator needs something else to vouch for.
+                note_in_entry(claim, move |entry| entry.note_session_wait(token));
             }
             let name = &claim.entry().spec.name;
             let what = format!(
@@ -181,13 +242,16 @@ impl FencedVolume {
 
 impl Awaited {
     /// It asks the entry at each try, since a portal that is taken away meanwhile keeps its sessions.
-    fn endings(self, claim: &Claim) -> Vec<(SessionsOf, Option<String>)> {
-        let Self::Listed(wanted) = self else { return vec![(SessionsOf::EarlierTokens, None)] };
+    async fn end(self, claim: &Claim) -> Result<(), ArrayError> {
+        let Self::Listed(wanted) = self else {
+            return end_sessions(claim, [(SessionsOf::EarlierTokens, None)]).await;
+        };
         let entry = claim.entry();
         let logins = listed(&entry, claim.node().me).filter(|(host, ..)| *host == wanted);
-        logins
-            .map(|(host, initiator, at)| (SessionsOf::Predecessor { host, initiator }, at))
-            .collect()
+        let endings =
+            logins.map(|(host, initiator, at)| (SessionsOf::Predecessor { host, initiator }, at));
+        end_sessions(claim, endings).await?;
+        claim.disk().check_none_is_hidden(&claim.entry(), wanted).await
     }
 }
 
@@ -203,12 +267,20 @@ async fn end_sessions(
     Ok(())
 }
 
-/// An owner never leaves the entry's list, so the operator needs something else to vouch for.
-fn offer_vouch(claim: &Claim, token: Token) {
+async fn record_data_session(claim: &Claim, token: Token, window: Window) {
+    let (me, noted) = (claim.node().me, window.clone());
+    note_in_entry(claim, move |entry| entry.note_data_session(me, token, noted.clone()));
+    let is_recorded =
+        || claim.entry().data_session.as_ref().is_some_and(|it| it.stands_for(me, &window));
+    claim.node().clock.within(WAIT_FOR_REGISTRY, claim.disk().changed.until(is_recorded)).await;
+}
+
+/// Changes the entry in the background, since the registry may be away.
+fn note_in_entry(claim: &Claim, change: impl Fn(&mut Entry) + 'static) {
     let disk = claim.disk().clone();
     claim.run(Urgency::Background, async move {
         let note = |entry: &mut Entry| {
-            entry.note_session_wait(token);
+            change(entry);
             Ok(())
         };
         // It fails only if the disk has been stopped or removed, which ends this claim.

@@ -80,6 +80,22 @@ impl Fabric {
         self.run(&format!("echo 0 >{group}/attrib/generate_node_acls")).map(drop)
     }
 
+    /// Changes the command window of every access list of a portal group. LIO then closes their sessions by itself.
+    pub fn change_windows(&self, group: u8, commands: u32) -> Result<()> {
+        let lists = Self::portal_group(group) + "/acls/*";
+        self.run(&format!("for list in {lists}; do (echo {commands} >$list/cmdsn_depth &); done"))?;
+        self.wait_for(&format!("grep -qx {commands} {lists}/cmdsn_depth")).map(drop)
+    }
+
+    /// Deletes an initiator's access list, which also has LIO close its sessions. The group then generates one as needed.
+    pub fn replace_access_list(&self, group: u8, initiator: &str) -> Result<()> {
+        let group = Self::portal_group(group);
+        let list = format!("{group}/acls/{initiator}");
+        self.run(&format!("echo 1 >{group}/attrib/generate_node_acls"))?;
+        self.run(&format!("rm {list}/lun_0/disk && rmdir {list}/lun_0 && (rmdir {list} &)"))
+            .map(drop)
+    }
+
     fn boot(hosts: usize, lun_bytes: u64, programs: &[(&str, &str)]) -> Result<Self> {
         let dir = super::scratch()?;
         File::create(dir.path().join("lun.raw"))?.set_len(lun_bytes)?;

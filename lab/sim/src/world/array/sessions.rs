@@ -1,7 +1,7 @@
 //! iSCSI sessions, which can outlive both their host and their LUN's reservation.
 
 use tandem_log::DiskId;
-use tandem_protocol::{ArrayError, ArrayOp, Event, OpId, SessionsOf, Token};
+use tandem_protocol::{ArrayError, ArrayOp, Event, OpId, SessionsOf, Token, Window};
 use tracing::info;
 
 use super::{Array, Request};
@@ -9,6 +9,10 @@ use crate::promises::{Promise, Verdict, ensure};
 use crate::world::agenda::{Agenda, Step};
 use crate::world::{Fault, Process};
 use crate::{Node, World};
+
+pub(super) fn window(commands: u32) -> Window {
+    Window { initiator: "iqn.sim".into(), portal: "san".into(), group: Some(1), commands }
+}
 
 impl Array {
     /// What the sessions have on its way never lands. It takes a login, unless a run has nothing of its
@@ -21,8 +25,20 @@ impl Array {
         whose: &SessionsOf,
         agenda: &mut Agenda,
     ) {
+        let answer = |result, agenda: &mut Agenda| {
+            agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
+        };
+        let has_socket = self.hidden.iter().any(|it| (it.disk, it.by) == (disk, by));
         // A host spares its own present session.
         let (node, only, below) = match whose {
+            SessionsOf::Hidden(old) => {
+                let is_unchanged = self.volume(disk).window == Some(old.commands);
+                let changed = || ArrayError::Broken("the window has changed".into());
+                return answer(is_unchanged.then(Default::default).ok_or_else(changed), agenda);
+            }
+            SessionsOf::ThisRun | SessionsOf::EarlierTokens if has_socket => {
+                return answer(Err(ArrayError::HiddenSession("its socket is open".into())), agenda);
+            }
             SessionsOf::ThisRun => (by.node, Some(by), None),
             SessionsOf::EarlierTokens | SessionsOf::Vouched => {
                 (by.node, Some(by), Some(self.volume(disk).fence))
@@ -56,7 +72,7 @@ impl Array {
             self.disconnect(agenda, is_chosen);
             self.in_flight.retain(|_, it| !is_theirs(it));
         }
-        agenda.after(agenda.speeds.array, Step::Deliver(by, Event::ArrayDone { op, result }));
+        answer(result, agenda);
     }
 }
 
@@ -76,6 +92,30 @@ impl World {
     /// From now on no login ends a session of the LUN, although its owners can fence it.
     pub fn lose_a_portal_group(&mut self, disk: DiskId) {
         self.array.volume(disk).has_lost_a_portal_group = true;
+    }
+
+    /// The LUN's target is LIO, and grants this command window to new sessions.
+    pub fn grant_window(&mut self, disk: DiskId, commands: u32) {
+        self.array.volume(disk).window = Some(commands);
+    }
+
+    /// LIO closes the LUN's sessions by itself. Their writes stay in its drive until [`Self::end_hidden_sessions`].
+    pub fn hide_sessions(&mut self, disk: DiskId) {
+        let writes = self.array.in_flight.extract_if(.., |_, it| it.disk == disk && it.is_write());
+        for (_, mut write) in writes {
+            write.report_broken(&mut self.agenda);
+            self.array.hidden.push(write);
+        }
+        self.array.disconnect(&mut self.agenda, |(it, _), _| it == disk);
+    }
+
+    /// Lets those writes land, and returns how many there were.
+    pub fn end_hidden_sessions(&mut self) -> Verdict<usize> {
+        let (writes, now) = (std::mem::take(&mut self.array.hidden), self.agenda.now);
+        for write in &writes {
+            self.array.apply(write, now, &mut self.agenda, &mut self.promises)?.ok();
+        }
+        Ok(writes.len())
     }
 
     /// Makes a disk's fence a Write Exclusive reservation, which refuses no host's reads.
