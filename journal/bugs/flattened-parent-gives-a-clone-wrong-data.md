@@ -27,4 +27,6 @@ An object that such a clone copies is no longer sparse, unless it is all zeros.
 
 **What is left.** librbd still reads the parents by itself for the clone's snapshots, and for an `rbd flatten` of the clone. If such a copy is under way across both the end of the parent's flatten and the snapshot's deletion, it can be wrong. Neither case has been shown.
 
+The first was tried three times on a clone with a snapshot and no object map, and the snapshot stayed right each time. In one run the pool stalled before the write was sent. In two, the network held the login's write of the whole object across the flatten and the deletion. That refutes nothing, since it is not known why librbd got it right.
+
 **Tests.** The four `a_login_…` tests, `no_login_reads_through…`, `a_write_that_stalls_while_its_grandparent_goes…` and `first_writes_and_trims_of_a_clone_of_a_clone…`, in `crates/array/tests/rbd_parents.rs`.
