@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::record::{Kind, RecordMeta};
+use crate::index::BLOCK_SECTORS;
+use crate::record::{Kind, RecordMeta, record_sectors};
 use crate::{Sector, Seq, Span};
 
 /// Consecutive records. It may come from a peer, so nothing in it is trusted to be sound.
@@ -28,7 +29,7 @@ pub struct Outline {
 
 impl Outline {
     /// Its records, up to the first that is not sound, on flash with sectors of this size.
-    pub fn metas(&self, sector_bytes: u64) -> impl Iterator<Item = RecordMeta> {
+    pub fn metas(&self, sector_bytes: u64) -> Metas<'_> {
         let (seq, words) = (self.seqs.start.min(Seq::LIMIT), self.words.as_chunks().0);
         Metas { seq, words, sector_bytes }
     }
@@ -125,11 +126,46 @@ impl Merge {
     }
 }
 
-/// Loading an index spends its time here. A chain of adapters took five times as long.
-struct Metas<'a> {
+/// The records of an outline.
+pub struct Metas<'a> {
     seq: Seq,
     words: &'a [[u8; 8]],
     sector_bytes: u64,
+}
+
+impl Metas<'_> {
+    /// Takes at most `most` records from the start of `seqs`, and out of that, while each is the data of one
+    /// whole block. `take` is given its position and its block, and may refuse. Returns how many it took.
+    #[inline(always)]
+    pub(crate) fn take_blocks(
+        &mut self,
+        seqs: &mut Range<Seq>,
+        most: usize,
+        mut take: impl FnMut(Seq, u64) -> bool,
+    ) -> usize {
+        let first = RecordMeta::new(
+            seqs.start,
+            Kind::Data,
+            Sector(0)..Sector(BLOCK_SECTORS),
+            self.sector_bytes,
+        );
+        if self.seq != seqs.start || seqs.end > Seq::FIRST_FILL {
+            return 0;
+        }
+        // Such words differ from this one only in the bits of their block.
+        let (shape, block_shift) = (pack(&first), START_SHIFT + BLOCK_SECTORS.ilog2());
+        let (step, mut seq) = (first.seqs.sectors(), seqs.start);
+        let words = self.words.iter().take(most.min(seqs.sectors().div_ceil(step) as usize));
+        for word in words.map(|it| u64::from_le_bytes(*it)) {
+            if word % (1 << block_shift) != shape || !take(seq, word >> block_shift) {
+                break;
+            }
+            seq.0 += step;
+        }
+        let taken = ((seq - seqs.start) / step) as usize;
+        (self.seq, seqs.start, self.words) = (seq, seq, &self.words[taken..]);
+        taken
+    }
 }
 
 impl Iterator for Metas<'_> {
@@ -144,15 +180,25 @@ impl Iterator for Metas<'_> {
     }
 }
 
+const START_SHIFT: u32 = 24;
+
 /// A record's position is left out, because it follows from the lengths of those before it.
+#[inline]
 pub(crate) fn pack(RecordMeta { kind, range, .. }: &RecordMeta) -> u64 {
-    range.start.0 << 24 | range.sectors() << 2 | *kind as u64
+    range.start.0 << START_SHIFT | range.sectors() << 2 | *kind as u64
+}
+
+/// How many positions a word's record takes, whether or not it is sound.
+#[inline(always)]
+pub(crate) fn length(word: u64, sector_bytes: u64) -> u64 {
+    let data = if word & 3 == Kind::Data as u64 { word >> 2 & 0x3f_ffff } else { 0 };
+    record_sectors(data, sector_bytes)
 }
 
 /// The record that starts at `seq`, if the word describes a sound one.
 #[inline(always)]
 pub(crate) fn unpack(seq: Seq, word: u64, sector_bytes: u64) -> Option<RecordMeta> {
-    let (kind, start) = (Kind::from_code(word & 3)?, Sector(word >> 24));
+    let (kind, start) = (Kind::from_code(word & 3)?, Sector(word >> START_SHIFT));
     let range = start..start + (word >> 2 & 0x3f_ffff);
     let meta = RecordMeta::new(seq, kind, range, sector_bytes);
     meta.is_sound().then_some(meta)

@@ -76,6 +76,12 @@ impl Kind {
     }
 }
 
+/// A header and so much data, rounded up to flash's sectors. Their size is a power of two.
+#[inline(always)]
+pub(crate) fn record_sectors(data_sectors: u64, align_bytes: u64) -> u64 {
+    (data_sectors | (align_bytes / SECTOR_BYTES - 1)) + 1
+}
+
 /// A record without its data: all that the index needs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecordMeta {
@@ -92,8 +98,7 @@ impl RecordMeta {
     #[inline]
     pub fn new(seq: Seq, kind: Kind, range: Range<Sector>, align_bytes: u64) -> Self {
         let data = if kind == Kind::Data { range.sectors() } else { 0 };
-        let sectors = (1 + data).next_multiple_of(align_bytes / SECTOR_BYTES);
-        Self { seqs: seq..seq + sectors, kind, range }
+        Self { seqs: seq..seq + record_sectors(data, align_bytes), kind, range }
     }
 
     /// Whether every length and position is within the format's limits.

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout};
 
-use crate::outline::{Outlines, pack, unpack};
+use crate::outline::{Outlines, length, pack, unpack};
 use crate::record::{Header, Record, RecordMeta};
 use crate::{DiskId, SECTOR_BYTES, Seq, Span, checksum};
 
@@ -265,17 +265,13 @@ impl Summary {
         for run in &self.runs {
             let mut seq = run.seqs.start;
             while seq < run.seqs.end {
-                let Some(meta) = self.meta(metas.len(), seq, geometry) else { return metas };
+                let word = self.packed.get(metas.len());
+                let meta = word.and_then(|it| unpack(seq, it.get(), geometry.sector_bytes));
+                let Some(meta) = meta else { return metas };
                 seq = metas.push_mut(meta).seqs.end;
             }
         }
         metas
-    }
-
-    /// The record at a place in the list, which starts at `seq`.
-    #[inline(always)]
-    fn meta(&self, place: usize, seq: Seq, geometry: &Geometry) -> Option<RecordMeta> {
-        unpack(seq, self.packed.get(place)?.get(), geometry.sector_bytes)
     }
 
     /// Adds to a buffer of [`Outlines`] the records that each of `wanted` touches, from its start and as
@@ -292,7 +288,8 @@ impl Summary {
             // Steps over the run's records that keep to both bounds, and says where that ended.
             let mut pass = |starts_before: Seq, ends_by: Seq| {
                 while seq < starts_before.min(run.end) {
-                    match self.meta(place, seq, geometry)?.seqs.end {
+                    match seq + length(self.packed.get(place)?.get(), geometry.sector_bytes) {
+                        end if end > run.end => return None,
                         end if end > ends_by => break,
                         end => (place, seq) = (place + 1, end),
                     }

@@ -4,13 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use tandem_log::DiskId;
-use tandem_protocol::Command;
-use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Verdict, World, ms, secs};
+use tandem_protocol::{Action, Command};
+use tandem_sim::{Ask, Fault, Layout, Node, TIMEOUT, Trap, Verdict, World, ms, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
 const HEDGES: u64 = 200;
-/// Each is one sector, so they are more than one job replays, and they fit in one span.
+/// Each is one sector, so the log fits in one span, and is still too long for the shard to replay.
 const WRITES_BETWEEN_HEDGES: u64 = 11;
 const LOAD: std::time::Duration = secs(20);
 
@@ -119,6 +119,31 @@ fn reads_wait_for_the_runs_of_a_silent_holder_although_later_ones_have_come() ->
         assert!(!world.succeeds(read, 4 * LOAD)?);
         world.lift(fault);
         assert!(world.succeeds(read, TIMEOUT)?);
+        world.read_back(heir, DISK)?;
+    }
+    Ok(())
+}
+
+/// Records fill whole sectors, so any other job that the heir hands out is a replay.
+#[test]
+fn another_thread_replays_the_log_and_the_host_may_stop_meanwhile() -> Verdict {
+    for fault in [Fault::Paused, Fault::Down] {
+        let Scene { mut world, strangers, .. } = scene(HEDGES)?;
+        let heir = strangers[0];
+        world.inject(Fault::Destroyed(OWNER));
+        world.set_evacuating(heir, true);
+        world.attach(heir, DISK)?;
+        world.write(heir, DISK, 100..300)?;
+        world.set_trap(Trap {
+            bait: |action| matches!(action, Action::Compute { work, .. } if work.bytes % 512 != 0),
+            before: false,
+            fault,
+            lasts: secs(1),
+        });
+        assert!(world.run_until(2 * LOAD, |world| Ok(world.suffers(fault(heir))))?);
+        load_at_once(&mut world);
+        world.run_for(secs(2))?;
+        world.attach(heir, DISK)?;
         world.read_back(heir, DISK)?;
     }
     Ok(())

@@ -28,6 +28,7 @@ pub(super) struct Blocks {
     capacity_words: usize,
 }
 
+#[inline]
 pub(super) fn word(block: u64, version: Version) -> u64 {
     (block % CHUNK_BLOCKS) << Version::BITS | version.0
 }
@@ -51,6 +52,25 @@ fn position(words: &[u64], chunk: u64, block: u64) -> usize {
         (low, high, step) = (high + 1, words.len().min(high + step), step * 2);
     }
     low + words[low..high].partition_point(is_before)
+}
+
+/// The last word of each block, in address order. `slots` is room for a whole chunk.
+pub(super) fn latest(words: &[u64], slots: &mut [u64]) -> Vec<u64> {
+    let mut present = [0u64; CHUNK_BLOCKS as usize / 64];
+    for word in words {
+        let slot = (word >> Version::BITS) as usize;
+        slots[slot] = *word;
+        present[slot / 64] |= 1 << (slot % 64);
+    }
+    let count = present.iter().map(|bits| bits.count_ones() as usize).sum();
+    let mut sorted = Vec::with_capacity(count);
+    for (mut bits, slots) in present.into_iter().zip(slots.chunks(64)) {
+        while bits != 0 {
+            sorted.push(slots[bits.trailing_zeros() as usize]);
+            bits &= bits - 1;
+        }
+    }
+    sorted
 }
 
 fn chunks_of(blocks: &Range<u64>) -> Range<u64> {
@@ -94,31 +114,10 @@ impl Blocks {
         version(std::mem::replace(found, vacancy))
     }
 
-    /// Makes a new chunk from words in the order of their writing, and returns how many blocks it
-    /// has. `slots` is room to sort in.
-    pub fn load(
-        &mut self,
-        chunk: u64,
-        words: impl Iterator<Item = u64>,
-        slots: &mut [u64; CHUNK_BLOCKS as usize],
-    ) -> u64 {
-        let mut present = [0u64; CHUNK_BLOCKS as usize / 64];
-        for word in words {
-            let slot = (word >> Version::BITS) as usize;
-            slots[slot] = word;
-            present[slot / 64] |= 1 << (slot % 64);
-        }
-        let count = present.iter().map(|bits| bits.count_ones() as usize).sum();
-        let mut sorted = Vec::with_capacity(count);
-        for (mut bits, slots) in present.into_iter().zip(slots.chunks(64)) {
-            while bits != 0 {
-                sorted.push(slots[bits.trailing_zeros() as usize]);
-                bits &= bits - 1;
-            }
-        }
-        self.capacity_words += sorted.capacity();
-        self.chunks.insert(chunk, sorted);
-        count as u64
+    /// Makes a new chunk from what [`latest`] has returned.
+    pub fn load(&mut self, chunk: u64, words: Vec<u64>) {
+        self.capacity_words += words.capacity();
+        self.chunks.insert(chunk, words);
     }
 
     /// Removes a range of blocks and vacancies, and shows `removed` each block that was there.

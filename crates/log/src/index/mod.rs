@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::blocks::{Blocks, CHUNK_BLOCKS, VACANT};
 use self::extents::{Extents, MOST_NEW};
-pub use self::replay::{REGION_SECTORS, Replay};
+pub use self::replay::{REGION_SECTORS, Region, Replay};
 use crate::record::{
     BLOCK_BYTES, Kind, MAX_DATA_SECTORS, MAX_RANGE_SECTORS, RecordMeta, SECTOR_LIMIT,
 };
@@ -52,18 +52,28 @@ impl Version {
     const ALLOCATED: u64 = 1 << Self::START_SHIFT;
 
     /// An invalidation record has none.
+    #[inline(always)]
     fn of(meta: &RecordMeta) -> Option<Self> {
         let RecordMeta { seqs, kind, range } = meta;
         let dirty = if seqs.start.is_fill() { 0 } else { Self::DIRTY };
         let shape = match kind {
-            Kind::Data => {
-                (range.start.0 / BLOCK_SECTORS % Self::RECORD_BLOCKS) << Self::START_SHIFT
-            }
+            Kind::Data => Self::starting_at(range.start.0 / BLOCK_SECTORS),
             Kind::Zero => Self::ZERO,
             Kind::AllocatedZero => Self::ZERO | Self::ALLOCATED,
             Kind::Invalidate => return None,
         };
         Some(Self(seqs.start.0 | shape | dirty))
+    }
+
+    /// That of a log record at `seq`, whose data starts in `block`.
+    #[inline(always)]
+    fn of_dirty_data(Seq(seq): Seq, block: u64) -> Self {
+        Self(seq | Self::starting_at(block) | Self::DIRTY)
+    }
+
+    #[inline(always)]
+    fn starting_at(block: u64) -> u64 {
+        (block % Self::RECORD_BLOCKS) << Self::START_SHIFT
     }
 
     /// The record's sequence number.
@@ -162,10 +172,12 @@ fn blocks_of(range: &Range<Sector>) -> Range<u64> {
     range.start.0 / BLOCK_SECTORS..range.end.0.div_ceil(BLOCK_SECTORS)
 }
 
+#[inline]
 fn whole_blocks_of(range: &Range<Sector>) -> Range<u64> {
     range.start.0.div_ceil(BLOCK_SECTORS)..range.end.0 / BLOCK_SECTORS
 }
 
+#[inline]
 fn sectors_of(blocks: Range<u64>) -> Range<Sector> {
     Sector(blocks.start * BLOCK_SECTORS)..Sector(blocks.end * BLOCK_SECTORS)
 }

@@ -1,6 +1,7 @@
 //! Steps 3 and 4 of a takeover: given who has answered and what they hold, may it go on?
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use rangemap::RangeSet;
 use tandem_log::{FlashId, HostId, Seq, Span};
@@ -49,6 +50,20 @@ pub struct BlockedReason {
     pub what: String,
     /// The hosts whose return might unblock it. If there are none, the data is lost.
     pub waiting_for: Vec<HostId>,
+}
+
+/// Hedges leave many runs at each holder, which join into few. Each list is in order, so the sort only merges.
+fn union<'a>(runs: impl Iterator<Item = &'a Range<Seq>>) -> RangeSet<Seq> {
+    let mut runs = Vec::from_iter(runs.cloned());
+    runs.sort_by_key(|run| run.start);
+    runs.dedup_by(|next, joined| {
+        let touches = next.start <= joined.end;
+        if touches {
+            joined.end = joined.end.max(next.end);
+        }
+        touches
+    });
+    runs.into_iter().collect()
 }
 
 fn names(hosts: &[HostId]) -> String {
@@ -153,8 +168,7 @@ impl Evidence {
         accept_loss: bool,
     ) -> Result<Adoption, BlockedReason> {
         let inventories = || self.answers.values().map(|answer| &answer.inventory);
-        let mut found = self.journal.clone();
-        found.extend(inventories().flat_map(|inventory| inventory.have.iter().cloned()));
+        let found = union(inventories().flat_map(|it| &it.have).chain(self.journal.iter()));
         let seen = inventories().map(|inventory| inventory.committed).chain(self.last_commit);
         let committed = seen.fold(entry.committed.max(self.journal_committed), Seq::max);
 

@@ -3,15 +3,19 @@
 //! The epoch opens meanwhile, because a write needs nothing from the old index. `super::index` says
 //! what is known until the load ends. A read waits until the summaries have been read, since any of
 //! them may list its range, and then only for its own region of the disk to be sorted.
+//!
+//! The shard only fetches outlines. Other threads replay and sort them, in short jobs.
 
 use std::cell::Ref;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures_util::future::join;
 use futures_util::{StreamExt, stream};
 use rangemap::RangeSet;
 use tandem_log::index::{Index, Piece, Replay};
+use tandem_log::outline::Outline;
 use tandem_log::record::RecordMeta;
 use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
@@ -50,15 +54,14 @@ impl Load {
             let mut rest = seqs.clone();
             match self.journaled.binary_search_by_key(&seqs.start, |it| it.seqs.start) {
                 Ok(at) => {
-                    replay(&mut self.replay, &mut rest, self.journaled[at..].iter().cloned()).await;
+                    replay(&mut self.replay, &mut rest, self.journaled[at..].iter()).await;
                 }
                 Err(_) => self.read_from_holders(owner, &mut rest).await,
             }
             if rest == seqs {
                 // The takeover may have copied the tail to the journal, and its holders may be gone.
                 let records = owner.volume.fetch_from_journal(&owner.claim, seqs.clone()).await;
-                replay(&mut self.replay, &mut rest, records.iter().map(|it| it.meta().clone()))
-                    .await;
+                replay(&mut self.replay, &mut rest, records.iter().map(|it| it.meta())).await;
                 if rest != seqs && !rest.is_empty() {
                     // Thousands of small frames may follow, of which no holder has a record either.
                     self.journaled
@@ -89,9 +92,13 @@ impl Load {
             )
         };
         let mut spans = stream::iter(spans).map(fetch).buffered(SPANS_AT_ONCE);
-        while let Some((end, outlines)) = spans.next().await {
-            let began_at = rest.start;
-            replay(&mut self.replay, rest, outlines.iter().flat_map(|it| owner.metas(it))).await;
+        let mut next = spans.next().await;
+        while let Some((end, outlines)) = next {
+            let Some(last) = outlines.last() else { return };
+            let (began_at, has_gap) = (rest.start, last.seqs.end < end);
+            // The later spans make progress only while they are polled.
+            let fetched = async { if has_gap { None } else { spans.next().await } };
+            ((), next) = join(self.replay_outlines(owner.node(), rest, outlines), fetched).await;
             if rest.start > began_at {
                 owner.log.index.borrow_mut().set_stalled_at(None);
                 if !rest.is_empty() {
@@ -103,35 +110,61 @@ impl Load {
             }
         }
     }
+
+    /// Replays the records that follow one another from the start of `rest`, and takes them out of it.
+    async fn replay_outlines(
+        &mut self,
+        node: &Node,
+        rest: &mut Range<Seq>,
+        outlines: Vec<Outline>,
+    ) {
+        let (mut replay, mut left) = (std::mem::take(&mut self.replay), rest.clone());
+        let bytes = outlines.iter().map(|it| it.words.len() as u64).sum();
+        let sector_bytes = node.geometry.sector_bytes;
+        let work = async move {
+            replay.push_all(&mut left, &outlines, sector_bytes, yield_now).await;
+            (replay, left)
+        };
+        (self.replay, *rest) = node.compute_in_steps(bytes, work).await;
+    }
+
+    /// Makes `index` complete for the region that a sector is in.
+    async fn sort(&mut self, node: &Node, at: Sector, index: &mut Index) {
+        let Some(region) = self.replay.take_region(at) else { return };
+        let (bytes, mut sorted) = (region.bytes(), std::mem::take(index));
+        let work = async move {
+            region.sort(&mut sorted, yield_now).await;
+            sorted
+        };
+        *index = node.compute_in_steps(bytes, work).await;
+    }
+
+    async fn finish(mut self, node: &Node) -> Index {
+        let mut index = Index::default();
+        while let Some(at) = self.replay.unsorted() {
+            self.sort(node, at, &mut index).await;
+        }
+        index
+    }
 }
 
-/// Replays the records that follow one another from the start of `rest`, and takes them out of it.
+/// Replays the journal's records that follow one another from the start of `rest`, and takes them out of it.
 async fn replay(
     replay: &mut Replay,
     rest: &mut Range<Seq>,
-    mut metas: impl Iterator<Item = RecordMeta>,
+    metas: impl Iterator<Item = &RecordMeta>,
 ) {
-    while replay_step(replay, rest, &mut metas) {
-        yield_now().await;
-    }
-}
-
-/// Returns whether more may follow. Records from before `rest` are passed over.
-fn replay_step(
-    replay: &mut Replay,
-    rest: &mut Range<Seq>,
-    metas: &mut impl Iterator<Item = RecordMeta>,
-) -> bool {
-    for _ in 0..RECORDS_IN_A_STEP {
-        let Some(meta) = metas.next() else { return false };
+    for (count, meta) in (1..).zip(metas) {
         if meta.seqs.start == rest.start && !rest.is_empty() {
-            replay.push(&meta);
+            replay.push(meta);
             rest.start = meta.seqs.end;
         } else if meta.seqs.end > rest.start {
-            return false;
+            return;
+        }
+        if count % RECORDS_IN_A_STEP == 0 {
+            yield_now().await;
         }
     }
-    true
 }
 
 async fn pause(node: &Node, span: Duration) {
@@ -165,7 +198,7 @@ impl Log {
     ) -> Result<(), Seq> {
         let mut load = Load::new(log, journaled);
         load.read_summaries(owner).await?;
-        let index = load.replay.finish(yield_now).await;
+        let index = load.finish(owner.node()).await;
         discard_index(owner.node(), self.index.replace(index.into()));
         Ok(())
     }
@@ -204,12 +237,12 @@ impl Log {
         let (mut adopted, read_in) = (Index::default(), owner.node().now() - began);
         while let Some(unwanted) = load.replay.unsorted() {
             for range in self.take_wanted() {
-                load.replay.sort(range.start, &mut adopted, yield_now).await;
+                load.sort(owner.node(), range.start, &mut adopted).await;
                 self.reveal(&owner.claim, range.clone(), adopted.pieces(range));
                 yield_now().await;
             }
             pause_between_steps(owner.node()).await;
-            load.replay.sort(unwanted, &mut adopted, yield_now).await;
+            load.sort(owner.node(), unwanted, &mut adopted).await;
         }
         let dirty_sectors = adopted.dirty_sectors();
         self.merge_index(&owner.claim, adopted).await;
@@ -242,7 +275,7 @@ impl Log {
         while load.read_summaries(owner).await.is_err() {
             owner.node().clock.sleep(RETRY).await;
         }
-        load.replay.finish(yield_now).await
+        load.finish(owner.node()).await
     }
 
     /// Waits until the index knows a range, and has the load see to that first.

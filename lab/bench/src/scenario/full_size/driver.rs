@@ -1,8 +1,9 @@
 //! Runs the production protocol on real threads and the real clock, with everything else made up.
 //!
 //! Flash and links have a latency and a rate. Messages are encoded, and not encrypted. The array and
-//! the registry answer at once. Each host has the four threads of a daemon with four cores: one shard,
-//! and three that take its computations. A thread that has nothing to do sleeps.
+//! the registry answer at once. Each host has the threads of a daemon with four cores: one shard, and
+//! three that run its computations and copy its bulk messages. A fifth plays the drive, by making up
+//! large reads and keeping large writes. A thread that has nothing to do sleeps.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -12,8 +13,8 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use tandem_log::{DiskId, DriveId, HostId, SECTOR_BYTES};
 use tandem_protocol::{
-    Action, ArrayOp, Computation, DriveConfig, Entry, Event, FlashOp, Host, HostConfig, Identity,
-    Lane, Message, OpId, Recipient, RegistryOp, RegistryReply, Revision, Shard, Stored, Time,
+    Action, ArrayOp, DriveConfig, Entry, Event, FlashOp, Host, HostConfig, Identity, Lane, Message,
+    Recipient, RegistryOp, RegistryReply, Revision, SMALL_REQUEST_BYTES, Shard, Stored, Time,
     Tuning,
 };
 
@@ -39,15 +40,44 @@ pub struct Machine {
     shards: Vec<mpsc::Sender<(Time, Event)>>,
     /// Until when its link is busy with what it receives.
     link_busy_until: Mutex<Time>,
-    computations: Mutex<VecDeque<(OpId, Computation)>>,
-    has_computations: Condvar,
+    pub carriers: Jobs,
+    pub drive: Jobs,
+}
+
+type Job = Box<dyn FnOnce(&World, &Machine) + Send>;
+
+/// Work that waits for some of a machine's threads.
+#[derive(Default)]
+pub struct Jobs {
+    waiting: Mutex<VecDeque<Job>>,
+    arrived: Condvar,
+}
+
+impl Jobs {
+    fn push(&self, job: impl FnOnce(&World, &Machine) + Send + 'static) {
+        self.waiting.lock().expect("no thread panics").push_back(Box::new(job));
+        self.arrived.notify_one();
+    }
+
+    /// Does the work until the run is over.
+    pub fn run(&self, world: &World, machine: &Machine) {
+        while !world.is_over.load(Relaxed) {
+            let mut waiting = self.waiting.lock().expect("no thread panics");
+            let Some(job) = waiting.pop_front() else {
+                drop(self.arrived.wait_timeout(waiting, LONGEST_SLEEP));
+                continue;
+            };
+            drop(waiting);
+            job(world, machine);
+        }
+    }
 }
 
 impl Machine {
     pub fn new(identity: Identity, flash: Flash) -> (Self, Vec<Inbox>) {
         let (shards, inboxes) = (0..SHARDS).map(|_| mpsc::channel()).unzip();
-        let (link_busy_until, computations, has_computations) = Default::default();
-        (Self { identity, flash, shards, link_busy_until, computations, has_computations }, inboxes)
+        let (link_busy_until, carriers, drive) = Default::default();
+        (Self { identity, flash, shards, link_busy_until, carriers, drive }, inboxes)
     }
 
     /// A shard that has ended needs no events.
@@ -128,8 +158,21 @@ impl World {
                         let done =
                             occupy(&mut flash_busy_until, now, extent.end - extent.start, rate);
                         host.flash_started(op);
-                        let result = Ok(at_flash(&machine.flash, &request));
-                        arrived.push((done + FLASH_LATENCY, Event::FlashDone { op, result }));
+                        let finish = move |flash: &Flash| Event::FlashDone {
+                            op,
+                            result: Ok(at_flash(flash, &request)),
+                        };
+                        let done = done + FLASH_LATENCY;
+                        if extent.end - extent.start <= SMALL_REQUEST_BYTES {
+                            arrived.push((done, finish(&machine.flash)));
+                        } else {
+                            machine.drive.push(move |_, it| it.tell(done, finish(&it.flash)));
+                        }
+                    }
+                    Action::Send { to, lane: Lane::Bulk, message } => {
+                        machine
+                            .carriers
+                            .push(move |world, it| world.send(it, to, Lane::Bulk, message));
                     }
                     Action::Send { to, lane, message } => self.send(machine, to, lane, message),
                     // A disk that has loaded begins to destage. An array that took that at once would
@@ -141,14 +184,10 @@ impl World {
                             result: Ok(self.at_array(&volume.uri, request)),
                         });
                     }
-                    Action::Compute { op, work } => {
-                        machine
-                            .computations
-                            .lock()
-                            .expect("no thread panics")
-                            .push_back((op, work));
-                        machine.has_computations.notify_one();
-                    }
+                    Action::Compute { op, work } => machine.carriers.push(move |world, machine| {
+                        work.run();
+                        machine.tell(world.now(), Event::Computed { op });
+                    }),
                     Action::Registry { op, request } => {
                         tell(Event::RegistryDone { op, reply: self.at_registry(request) });
                     }
@@ -164,20 +203,6 @@ impl World {
                     idle => arrived.extend(inbox.recv_timeout(idle - SHORTEST_SLEEP / 2)),
                 }
             }
-        }
-    }
-
-    /// Runs a machine's computations until the run is over.
-    pub fn run_carrier(&self, machine: &Machine) {
-        while !self.is_over.load(Relaxed) {
-            let mut waiting = machine.computations.lock().expect("no thread panics");
-            let Some((op, work)) = waiting.pop_front() else {
-                drop(machine.has_computations.wait_timeout(waiting, LONGEST_SLEEP));
-                continue;
-            };
-            drop(waiting);
-            work.run();
-            machine.tell(self.now(), Event::Computed { op });
         }
     }
 

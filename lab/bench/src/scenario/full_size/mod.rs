@@ -87,8 +87,8 @@ fn run(args: &Args, subject: &Subject, running: Vec<Identity>) -> Result<Report>
                 let report = move |action| drop(reporter.send((world.now(), place, action)));
                 scope.spawn(move || world.run_shard(machine, shard, inbox, report));
             }
-            for _ in 0..CARRIERS {
-                scope.spawn(|| world.run_carrier(machine));
+            for jobs in [&machine.carriers; CARRIERS].into_iter().chain([&machine.drive]) {
+                scope.spawn(|| jobs.run(world, machine));
             }
         }
         let struck = script.play(fleet.len() > 1);

@@ -1,7 +1,7 @@
 //! Made-up flash and entries: what a host with 400 GB dirty in 4 KiB records leaves behind.
 
 use std::collections::HashMap;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -30,7 +30,9 @@ const TAIL_BYTES: usize = 8192;
 const PAGE_BYTES: u64 = 64 << 10;
 
 pub fn geometry() -> Geometry {
-    Geometry::for_size(FLASH_BYTES, SECTOR_BYTES)
+    static GEOMETRY: LazyLock<Geometry> =
+        LazyLock::new(|| Geometry::for_size(FLASH_BYTES, SECTOR_BYTES));
+    *GEOMETRY
 }
 
 /// A closed segment, of which only the two ends are kept.
