@@ -1,6 +1,7 @@
 //! What a holder says that it has of a disk's log.
 
-use rangemap::RangeSet;
+use std::ops::Range;
+
 use tandem_log::{DiskId, Seq, Span};
 
 use super::store::Store;
@@ -14,6 +15,14 @@ impl Node {
     pub fn lists(&self, disk: DiskId, seq: Seq) -> bool {
         let (page, _) = self.holder.store.borrow().inventory(disk, seq);
         page.have.first().is_some_and(|seqs| seqs.contains(&seq))
+    }
+}
+
+/// Adds a run that lies past all of `ranges`, and joins it to the last if they touch.
+fn append(ranges: &mut Vec<Range<Seq>>, run: &Range<Seq>) {
+    match ranges.last_mut() {
+        Some(last) if last.end == run.start => last.end = run.end,
+        _ => ranges.push(run.clone()),
     }
 }
 
@@ -41,22 +50,23 @@ impl Store {
         let mut runs = extents.runs.overlapping(&log);
         // Small flash has short pages, so that small tests need several too.
         let page = (self.geometry.segments as usize / 4).clamp(1, MAX_INVENTORY_RUNS);
-        let (mut have, mut suspect) = (RangeSet::new(), RangeSet::new());
+        let mut have = Vec::new();
         for (run, location) in runs.by_ref().take(page) {
             let drive = location.segment.drive();
             if view.readable.has(drive) {
-                have.insert(run.clone());
+                append(&mut have, run);
                 let counts = view.vouched_for.has(drive) && !self.is_suspect(location.segment);
-                suspect.extend((!counts).then(|| run.clone()));
+                if !counts {
+                    append(&mut caveats.suspect, run);
+                }
             } else if !view.gone.has(drive) {
                 caveats.away_until = run.end;
             } else if tells_of_loss {
                 damaged_until = damaged_until.max(run.end);
             }
         }
-        caveats.suspect = suspect.into_iter().collect();
         let inventory = Inventory {
-            have: have.into_iter().collect(),
+            have,
             continues_at: runs.next().map(|(run, _)| run.start),
             committed: extents.committed,
             incomplete,
