@@ -88,8 +88,8 @@ fn a_restart_with_empty_flash_asks_each_holder_once() -> Verdict {
 #[test]
 fn a_destination_whose_source_had_no_index_yet_asks_each_holder_once() -> Verdict {
     let Scene { mut world, strangers, asked, .. } = scene(HEDGES)?;
-    // Repair must not give the log to the destination.
-    world.set_evacuating(strangers[1], true);
+    // Repair must have nowhere to join the runs.
+    (1..5).for_each(|node| world.set_evacuating(Node(node), true));
     world.inject(Fault::Destroyed(OWNER));
     world.attach(strangers[0], DISK)?;
     world.run_for(LOAD / 2)?;
