@@ -89,14 +89,26 @@ fn watch(world: &mut World) -> Rc<Cell<Traffic>> {
 }
 
 #[test]
-fn repair_does_not_wait_for_a_round_trip_after_each_run() -> Verdict {
+fn a_mirror_fills_its_gaps_with_few_requests_and_stores_no_record_twice() -> Verdict {
     let mut world = hedged_log(layout(3), 1)?;
     let traffic = watch(&mut world);
     world.inject(Fault::Destroyed(MIRRORS[0]));
     await_protection(&mut world)?;
-    let Traffic { copies, round_trips, .. } = traffic.get();
-    assert!(copies > TURNS / 3 && round_trips < copies / 8, "{:?}", traffic.get());
+    assert!((1..TURNS / 20).contains(&traffic.get().copies), "{:?}", traffic.get());
+    assert_eq!(world.record_offsets(MIRRORS[1], DISK).len() as u64, 4 * TURNS);
     lose(&mut world, &[OWNER], MIRRORS[1])
+}
+
+/// The owner's successor has no lender with the whole log.
+#[test]
+fn repair_does_not_wait_for_a_round_trip_after_each_run() -> Verdict {
+    let mut world = hedged_log(layout(4), 1)?;
+    let traffic = watch(&mut world);
+    lose(&mut world, &[OWNER], SPARE)?;
+    await_protection(&mut world)?;
+    let Traffic { copies, round_trips, .. } = traffic.get();
+    assert!(copies > TURNS / 6 && round_trips < copies / 8, "{:?}", traffic.get());
+    Ok(())
 }
 
 /// Repair leaves a holder with the whole log, in as many runs on its flash as there were hedges.

@@ -11,7 +11,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use rangemap::RangeSet;
-use tandem_log::{HostId, Seq, Span};
+use tandem_log::{HostId, SECTOR_BYTES, Seq, Span};
 
 use super::Protection;
 use crate::fullness::Fullness;
@@ -38,6 +38,9 @@ const EVEN_ENOUGH_WHEN_SLOWED: u16 = 20;
 /// does not wait for a round trip after each, and for no more once they would fill its window at a lender.
 const STRETCHES_AT_ONCE: usize = 64;
 const BYTES_AT_ONCE: u64 = CALL_WINDOW_BYTES;
+/// A stretch goes on across a run that its target has already, if sending that costs less than a request does.
+const BRIDGE_SECTORS: u64 = (32 << 10) / SECTOR_BYTES;
+const BRIDGES_AT_ONCE: usize = 256;
 
 /// Why a round of repair copied nothing. Each got further than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -75,7 +78,7 @@ struct Round<'a> {
     until: Cell<Time>,
 }
 
-/// A range of the log, all of which one lender has, and one target should have.
+/// A range of the log, all of which one lender has, and one target should have or has.
 struct Stretch {
     seqs: Range<Seq>,
     lender: HostId,
@@ -176,11 +179,12 @@ impl Protection {
                 || self.targets(claim, &Vec::from_iter(copies.hosts(keepers))).contains(&target);
             !lenders(keepers).is_empty() && (!round.needed || is_target())
         };
-        let mut stretches = Vec::new();
+        let (mut stretches, mut bridges) = (Vec::new(), BRIDGES_AT_ONCE);
         for work in round.work {
             let left = self.left_of(claim, work).narrowed(suits);
             while stretches.len() < count
                 && bytes > 0
+                && bridges > 0
                 && let Some((start, keepers)) = left.start_in(*from..Seq::LIMIT)
             {
                 let free = taken.gaps(&(start..Seq::LIMIT)).next().expect("no log has no end");
@@ -189,8 +193,19 @@ impl Protection {
                     continue;
                 }
                 let lender = self.lender(claim, &lenders(keepers)).expect("it has one if it suits");
-                let seqs =
-                    left.narrowed(|it| it.has(lender)).first_in(free).expect("it has the start");
+                let lent = left.narrowed(|it| it.has(lender));
+                let mut seqs = lent.first_in(free.clone()).expect("it has the start");
+                let is_at_both =
+                    |it: &Keepers| it.has(lender) && copies.hosts(it).any(|it| it == target);
+                let at_both = self.replica_map.part(work.log.clone(), is_at_both);
+                while bridges > 0
+                    && let reach = (seqs.end..free.end.min(seqs.end + BRIDGE_SECTORS))
+                    && let Some(gap) = at_both.first_in(reach).filter(|it| it.start == seqs.end)
+                    && let Some(next) =
+                        lent.first_in(gap.end..free.end).filter(|it| it.start == gap.end)
+                {
+                    (seqs.end, bridges) = (next.end, bridges - 1);
+                }
                 (*from, bytes) = (seqs.end, bytes.saturating_sub(seqs.bytes()));
                 taken.insert(seqs.clone());
                 stretches.push(Stretch { seqs, lender });
@@ -236,8 +251,10 @@ impl Protection {
         let answer = self.ask(claim, target, Urgency::Background, COPY_TIMEOUT, request).await?;
         let Reply::Copied { until, pause } = answer.reply else { return None };
         let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
-        claim.node().counters.borrow_mut().repaired_bytes +=
-            if needed { copied.bytes() } else { 0 };
+        let copies = self.copies_among(claim, |host| host == target);
+        let is_new = |keepers: &Keepers| needed && copies.domains(keepers) == 0;
+        let new_bytes = self.replica_map.part(RangeSet::from([copied.clone()]), is_new).bytes();
+        claim.node().counters.borrow_mut().repaired_bytes += new_bytes;
         self.replica_map.add(answer.from, answer.health, copied.clone());
         claim.node().clock.sleep(pause.min(MAX_PAUSE)).await;
         Some(copied.end)
