@@ -79,6 +79,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [checkpoints.md](checkpoints.md): holding a position in the log as an image, with no cost to a write.
 - [lazy-index.md](lazy-index.md): serving writes while the index loads.
 - [outlines.md](outlines.md): serving reads while it loads, and migrating before it has been copied.
+- [hedged-logs.md](hedged-logs.md): the replica map and repair, with a million hedges in a log.
 - [first-read.md](first-read.md): the first read after a fail-over, with one shard and a million hedges.
 
 ## Around it

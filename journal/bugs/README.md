@@ -136,6 +136,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [orphans-past-the-bound-never-drain.md](orphans-past-the-bound-never-drain.md): Some of a dead host's many disks never got a caretaker.
 - [two-starts-split-detached-disks.md](two-starts-split-detached-disks.md): Two starts at once could each take some of a guest's detached disks.
 - [write-throughs-flood-array.md](write-throughs-flood-array.md): A full host kept four times its window at a slow array, and a takeover waited for minutes.
+- [hedges-cost-work-until-destaged.md](hedges-cost-work-until-destaged.md): Every hedged write cost its owner work until it was destaged.
 - [hedges-hold-reads-after-a-failover.md](hedges-hold-reads-after-a-failover.md): Reads waited for a round trip for each hedge in the log.
 - [unfinished-writes-stall-detach.md](unfinished-writes-stall-detach.md): A detach never drained while unfinished write-throughs were left.
 - [search-takes-the-older-slot.md](search-takes-the-older-slot.md): A search for a moved superblock took its older slot.

@@ -211,12 +211,6 @@ def cluster(tuning={}, **options):
     return c
 
 
-def shard_seconds(c, host):
-    """The processor time of a host's data thread. With one shard that is the daemon's main thread."""
-    pid = c.processes[host]["pid"]
-    return int(Path(f"/proc/{pid}/task/{pid}/schedstat").read_text().split()[0]) / 1e9
-
-
 def report(c, host):
     return Api(c, host, "admin").ask("GET", "/v1/status")[1]["report"]
 
