@@ -53,8 +53,9 @@ A restart reads its own flash in the same way. Its first read followed its first
 | Outlines are merged. | | no end in 120 s | |
 | The replica map no longer costs time for each run, and the verdict sorts and joins the inventories. With all the changes above. | 0.59 | 2.2 | 1.2, 1.4 |
 | A holder lists its runs without a tree. | 0.45, 0.45, 0.43 | 2.1, 2.0, 2.1 | 1.5, 1.5, 1.6 |
+| The same, later and in `tandem-lab` itself. | 0.46, 0.40, 0.39 | 2.00, 1.63, 1.59 | 1.22, 1.18, 1.15 |
 
-The last row's runs were in turn with those without hedges, and take 1.35 times as long. In the first row the shards spent their time in the sets of ranges that repair built.
+The last two rows' runs were in turn with those without hedges, and take 1.3 to 1.6 times as long. In the first row the shards spent their time in the sets of ranges that repair built.
 
 ## Wrong guesses
 
