@@ -11,6 +11,7 @@ import json
 import random
 import shutil
 import signal
+import socketserver
 import threading
 import time
 import urllib.request
@@ -316,7 +317,7 @@ class Play:
         with contextlib.ExitStack() as offer:
             if is_drained:
                 files = functools.partial(QuietFiles, directory=str(self.station.ledgers))
-                server = offer.enter_context(http.server.HTTPServer(("", LEDGER_PORT), files))
+                server = offer.enter_context(FileServer(("", LEDGER_PORT), files))
                 threading.Thread(target=server.serve_forever, daemon=True).start()
                 offer.callback(server.shutdown)
             self.meet()
@@ -341,6 +342,12 @@ class Play:
         sectors = sum(it.hot_bytes + it.aged_bytes for it in disks) // 512
         self.diary.note("images", host=host.name, sectors=sectors, **printed)
         shutil.rmtree(ledgers)
+
+
+class FileServer(socketserver.TCPServer):
+    """`HTTPServer` looks up its own name, which takes long where there is no DNS."""
+
+    allow_reuse_address = True
 
 
 class QuietFiles(http.server.SimpleHTTPRequestHandler):

@@ -57,6 +57,11 @@ def count_votes(listener: socket.socket, count: int) -> None:
         with listener:
             listener.settimeout(ARRIVAL_SECONDS)
             present = [links.enter_context(listener.accept()[0]) for _ in range(count)]
+        for link in present:
+            # A machine that has vanished holds the others up for 40 s.
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            for setting in socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL:
+                link.setsockopt(socket.IPPROTO_TCP, setting, 4)
         while present:
             deadline = time.monotonic() + SILENCE_SECONDS
             votes = {link: hear(link, deadline) for link in present}

@@ -51,7 +51,7 @@ def copy_programs(kit: Path, tandem: Path, lab: Path, tools: list[str]) -> None:
     programs |= {name: shutil.which(name) or name for name in tools}
     for name, path in programs.items():
         (kit / "bin" / name).unlink(missing_ok=True)
-        shutil.copy(path, kit / "bin" / name)
+        subprocess.run(["strip", "--strip-debug", "-o", kit / "bin" / name, path], check=True)
         for library in re.findall(r"=> (/\S+)", subprocess.check_output(["ldd", path], text=True)):
             if not re.search(r"/lib(c|m|dl|rt|pthread|gcc_s)\.so", library):
                 shutil.copy(library, kit / "lib")

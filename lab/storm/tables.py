@@ -93,6 +93,8 @@ def report(kit: Path, results: Path) -> bool:
         ["", *(f"`{it.name}`" for it in records.acts if it.is_fault)],
         stragglers(records),
     )
+    busy = [it["generator_busy_share"] for _, it in records.of("guests")]
+    print(f"\nThe busiest generator had work for {max(busy, default=0):.0%} of its time.")
     table("The commonest warnings", "", ["in the logs", "times"], records.warnings.most_common(10))
     return not any(it.breaches for it in verdicts)
 

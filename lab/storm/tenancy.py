@@ -43,6 +43,11 @@ class Tenancy:
         self.disks = station.fleet.disks(station.me)
         self.places: dict[Disk, Machine] = {}
         self.addresses: dict[Disk, str] = {}
+        self.saved = station.folder / "state/addresses.json"
+        known = json.loads(self.saved.read_text()) if self.saved.exists() else {}
+        for disk in (it for it in self.disks if it.name in known):
+            host, self.addresses[disk] = known[disk.name]
+            self.places[disk] = station.fleet.named(host)
         self.process: subprocess.Popen[str] | None = None
         self.awaited: dict[int, Future[str | None]] = {}
         self.ids, self.lock = itertools.count(), threading.Lock()
@@ -52,27 +57,11 @@ class Tenancy:
 
     def create(self) -> None:
         def one(disk: Disk) -> None:
+            host = self.station.me.name
             self.command("disk", "create", disk.name, "--size", disk.hot_bytes + disk.aged_bytes)
-            if not self.command("disk", "show", disk.name)["attached_to"]:
-                self.command("disk", "attach", disk.name, "--host", self.station.me.name)
+            self.settle(disk, host, self.command("disk", "attach", disk.name, "--host", host))
 
-        each(one, self.disks, 2)
-        self.locate()
-
-    def locate(self) -> None:
-        """Learns where the disks are, from an earlier step if it can."""
-        saved, station = self.station.folder / "state/addresses.json", self.station
-        known = json.loads(saved.read_text()) if saved.exists() else {}
-
-        def one(disk: Disk) -> None:
-            if disk.name in known:
-                host, self.addresses[disk] = known[disk.name]
-                self.places[disk] = station.fleet.named(host)
-            else:
-                host = self.command("disk", "show", disk.name)["attached_to"]
-                self.settle(disk, host, self.command("disk", "attach", disk.name, "--host", host))
-
-        each(one, self.disks, 2)
+        each(one, [it for it in self.disks if it not in self.places], 2)
 
     def settle(self, disk: Disk, name: str, sockets: Mapping[str, str]) -> str:
         """Notes that a disk is on the host of that name now, and returns the guest's way to it."""
@@ -83,14 +72,15 @@ class Tenancy:
             self.places[disk] = host
             self.addresses[disk] = str(socket) if host == self.station.me else far
             known = {it.name: (at.name, self.addresses[it]) for it, at in self.places.items()}
-            (self.station.folder / "state/addresses.json").write_text(json.dumps(known))
+            self.saved.write_text(json.dumps(known))
         return self.addresses[disk]
 
     def on(self, hosts: list[Machine]) -> list[Disk]:
         return [disk for disk, host in self.places.items() if host in hosts]
 
     def cast(self, age_rate: int = 0) -> Path:
-        self.locate()
+        if len(self.places) < len(self.disks):
+            raise CommandError("take the step `disks` first")
         addresses = {disk: self.addresses[disk] for disk in self.disks}
         return cast(self.station.folder / "cast.json", self.station.ledgers, addresses, age_rate)
 
