@@ -260,6 +260,7 @@ class Play:
         """As the runbook says. A host that could not be evacuated stays on."""
         station, name = self.station, self.me.name
         with self.attempt("restarted"):
+            self.diary.note("evacuating")
             self.guests.command("host", "evacuate", name)
             self.diary.note("phase", phase="evacuated")
             for thread in haunts:

@@ -12,7 +12,7 @@ import time
 from fleet import MEETING_PORT, Fleet, Machine
 
 ARRIVAL_SECONDS = 120
-SILENCE_SECONDS = 420
+SILENCE_SECONDS = 900
 
 
 class Meeting:

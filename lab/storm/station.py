@@ -69,7 +69,7 @@ class Station:
             argv, env=self.environment, capture_output=True, text=True, timeout=seconds
         )
         if done.returncode:
-            raise CommandError(f"{' '.join(argv)}: {(done.stdout + done.stderr).strip()[-600:]}")
+            raise CommandError(f"{' '.join(argv)}: {(done.stderr or done.stdout).strip()[:600]}")
         return done.stdout
 
     def tandem(self, *words: object, seconds: int = 0) -> Any:

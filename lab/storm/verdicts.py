@@ -67,6 +67,10 @@ def repair_ends(records: Records) -> Verdict:
     for act in faults:
         if not any(it.of("repaired") for it in act.parts):
             breaches.append(f"it did not in `{act.name}`")
+        # Giving an evacuation up ends its repair too.
+        for part in (it for it in act.parts if it.of("evacuating")):
+            if all(it["phase"] != "evacuated" for it in part.of("phase")):
+                breaches.append(f"{part.machine.name}'s evacuation did not in `{act.name}`")
         idle = [it for it in act.with_role("host") if not (it.guests and it.guests["writes_done"])]
         breaches += [
             f"{it.machine.name}'s guests were not seen to write in `{act.name}`" for it in idle

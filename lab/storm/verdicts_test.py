@@ -40,6 +40,7 @@ def guests(parts: list[Entry] = [], waits: list[float] = [], failures: list[floa
 
 def broken(*more: Entry, without: str = "") -> set[int]:
     diary = [it for it in good_diary() if it["kind"] != without] + list(more)
+    diary.sort(key=lambda it: it["at"])
     with tempfile.TemporaryDirectory() as folder:
         file = json.dumps({"name": HOST.name, "diary": diary, "warnings": {}})
         Path(folder, "h0.json.gz").write_bytes(gzip.compress(file.encode()))
@@ -58,6 +59,11 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(broken(without="repaired"), {REPAIRED})
         self.assertEqual(broken(without="guests"), {REPAIRED, NO_WAITS})
         self.assertEqual(broken(without="reading"), {NOT_FULL})
+
+    def test_an_evacuation_that_was_given_up_is_a_repair_that_did_not_end(self) -> None:
+        began = {"kind": "evacuating", "at": 310}
+        self.assertEqual(broken(began), {REPAIRED})
+        self.assertEqual(broken(began, {"kind": "phase", "phase": "evacuated", "at": 320}), set())
 
     def test_wrong_data_is_a_loss(self) -> None:
         problem = {"kind": "problem", "act": "rack", "at": 310, "text": "d: WRONG DATA"}
