@@ -52,6 +52,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [long-steps.md](long-steps.md): which steps of other work hold a shard, and what shortened them.
 - [writes-first.md](writes-first.md): how far reads should give way to writes, link threads that sum a backlog, and the ideas that gained nothing.
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 240 hosts and on one machine, phase by phase, beside its limit.
+- [real-storm.md](real-storm.md): debt, a repair storm and a wave of maintenance together on real processes, and the question for 240 hosts.
 - [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
 - [cheaper-reads.md](cheaper-reads.md): pacing bulk at the drive, large direct reads, and the shard's long steps.
 - [overloaded-shard.md](overloaded-shard.md): the profile of a shard with no idle turn, and the work that it made for itself.

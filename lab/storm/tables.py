@@ -61,7 +61,8 @@ def report(kit: Path, results: Path) -> bool:
         "Repair and its limit",
         "The limit is the bytes that were copied, spread evenly over all live hosts at the lesser of"
         " the median link's speed and `repair_bytes_per_second`. Links were measured before the"
-        " load, all at once. Copying lasts from the first byte to the last.",
+        " load, all at once. Copying lasts from the first byte to the last. In a wave that"
+        " includes the seconds for which stale owners are left cut off.",
         [
             "act",
             "MB copied",
@@ -109,7 +110,7 @@ def cell(value: object) -> str:
     if isinstance(value, list):
         return " / ".join(map(cell, value)) or "-"
     if isinstance(value, float | int):
-        return f"{value:,.0f}" if value >= 10 else f"{round(value, 1 if value >= 1 else 2):g}"
+        return f"{value:,.0f}" if value >= 10 else f"{round(value, 3):.2g}"
     return "-" if value is None else str(value)
 
 

@@ -131,7 +131,8 @@ class Tenancy:
                 file=self.process.stdin,
                 flush=True,
             )
-        if error := answer.result(self.station.options.patience):
+        # Every move has a deadline of its own. Giving up earlier would leave a guest stopped.
+        if error := answer.result():
             raise CommandError(f"{move} {fields}: {error}")
 
     def end(self) -> None:

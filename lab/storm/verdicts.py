@@ -106,7 +106,7 @@ def no_long_waits(records: Records) -> Verdict:
                 elif any(abs(at - start) <= LONG_SECONDS for at in heavy[name]):
                     excused["beyond their fair share"].append(longest)
                 else:
-                    own = f" (the generator was {spell['lateness']:.1f} s late)"
+                    own = f" (the generator held one back for {spell['lateness']:.1f} s)"
                     text = f"{name} waited {longest:.1f} s, {records.act_at(start)}"
                     breaches.append((longest, text + own * (spell["lateness"] > 0.1)))
     evidence = " ".join(
