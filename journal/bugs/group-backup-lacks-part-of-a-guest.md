@@ -17,7 +17,7 @@ It costs one more listing in each run, and a read of the host's entries when a g
 
 ## What is left
 
-No hook runs when a host dies, so the daemon [now lists a hot-plugged disk too](dead-host-drops-a-plugged-disk-from-backups.md). A guest whose own daemon runs 0.6.0 gets only its members backed up, as that release did.
+No hook runs when a host dies, so nothing then remembers a disk that was plugged in without `disk attach --guest`. Having the daemon list a disk when a named QEMU opens it [was tried and undone](dead-host-drops-a-plugged-disk-from-backups.md). A run does name the disk if the run before had it. A guest whose own daemon runs 0.6.0 gets only its members backed up, as that release did.
 
 ## Tests
 

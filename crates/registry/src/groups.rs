@@ -1,10 +1,10 @@
 //! Finding a group's disks, and replacing their entries all at once.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
-use tandem_protocol::{DiskSpec, Entry, Revision};
+use tandem_protocol::{DiskSpec, Revision};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, disk_of, encode};
@@ -17,24 +17,10 @@ pub const MOST_DISKS_IN_GROUP: usize = 64;
 /// The disks that a group's guest has besides the group's own.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OtherDisks {
-    /// Those that are shared, or that it has hot-plugged.
+    /// Those that are shared, or that it had hot-plugged when it stopped.
     pub names: BTreeSet<String>,
     /// Whether the group had members too. If it has none now, these disks are only a part of the guest.
     pub had_members: bool,
-    /// Each member's [`Entry::times_forced`] when the guest was last seen.
-    #[serde(default)]
-    pub times_forced: BTreeMap<String, u32>,
-}
-
-impl OtherDisks {
-    /// Whether one of the group's `members` has been taken from the guest since, as in a fail-over. Its other disks
-    /// may then be on any host.
-    pub fn may_be_scattered(&self, members: &[Entry]) -> bool {
-        let was_forced = |it: &Entry| {
-            self.times_forced.get(&it.spec.name).is_some_and(|n| *n != it.times_forced)
-        };
-        members.iter().any(was_forced)
-    }
 }
 
 impl Registry {
@@ -64,28 +50,6 @@ impl Registry {
         let found = self.read(self.keys().other_disks(group), None).await?.take_kvs().pop();
         let Some(pair) = found else { return Ok(Default::default()) };
         Ok((decode(&pair)?, Revision(pair.mod_revision().cast_unsigned())))
-    }
-
-    /// Adds disks that the guest has now to that list.
-    pub async fn add_other_disks(&self, group: &str, names: &BTreeSet<String>) -> Result<()> {
-        let members = self.group(group).await?.into_iter().map(|it| it.entry);
-        let times_forced = BTreeMap::from_iter(members.map(|it| (it.spec.name, it.times_forced)));
-        let add = |old: &OtherDisks| OtherDisks {
-            names: &old.names | names,
-            had_members: old.had_members || !times_forced.is_empty(),
-            times_forced: times_forced.clone(),
-        };
-        self.change_other_disks(group, add).await
-    }
-
-    /// Takes a disk off that list.
-    pub async fn drop_other_disk(&self, group: &str, name: &str) -> Result<()> {
-        let without = |old: &OtherDisks| {
-            let mut list = old.clone();
-            list.names.remove(name);
-            list
-        };
-        self.change_other_disks(group, without).await
     }
 
     /// Changes that list. It writes nothing if the list stays the same.

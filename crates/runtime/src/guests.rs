@@ -8,7 +8,6 @@ use tandem_log::DiskId;
 use tandem_protocol::{
     Event, Export, Generation, GuestError, GuestId, GuestRequest, ReadData, Time,
 };
-use tokio::sync::watch;
 
 use crate::latency::Stopwatch;
 use crate::trace::{Summary, TraceId, Tracer};
@@ -17,9 +16,6 @@ use crate::{Latencies, clock};
 const EXPORT_RETRY: Duration = Duration::from_secs(1);
 /// How often one disk's socket files are looked for.
 const PATROL_INTERVAL: Duration = Duration::from_millis(250);
-
-/// The disks whose clients have changed, for [`crate::Handle::disks_with_new_clients`].
-pub type NewClients = watch::Sender<BTreeMap<DiskId, Generation>>;
 
 pub struct Guests {
     pub frontends: Frontends,
@@ -30,11 +26,10 @@ pub struct Guests {
     /// when to try again and what went wrong.
     unexported: BTreeMap<(DiskId, bool), (Export, Time, String)>,
     next_patrol: Time,
-    new_clients: NewClients,
 }
 
 impl Guests {
-    pub fn new(frontends: Frontends, new_clients: NewClients) -> Self {
+    pub fn new(frontends: Frontends) -> Self {
         let (tracer, stopwatch) = (Tracer::default(), Stopwatch::new());
         Self {
             frontends,
@@ -43,7 +38,6 @@ impl Guests {
             requests: Vec::new(),
             unexported: BTreeMap::new(),
             next_patrol: Time::default(),
-            new_clients,
         }
     }
 
@@ -108,8 +102,6 @@ impl Guests {
             self.stopwatch.count_stopped();
         }
         while let Some(clients) = self.frontends.next_client_count() {
-            self.new_clients
-                .send_if_modified(|it| it.insert(clients.disk, clients.generation).is_none());
             take(clock::now(), Event::Clients(clients));
         }
         while let Some(export) = self.frontends.next_unrecorded() {

@@ -1,6 +1,5 @@
 //! How other threads reach the shards.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -19,7 +18,6 @@ use crate::doorbell::Doorbell;
 use crate::errands::Errands;
 use crate::event_loop::WAKE;
 use crate::flash::device::Drive;
-use crate::guests::NewClients;
 use crate::peers::Addresses;
 use crate::trace::{Summary, TraceId};
 use crate::{Latencies, doorbell};
@@ -98,7 +96,6 @@ pub struct Handle {
     addresses: watch::Sender<Addresses>,
     commands: Arc<AtomicU64>,
     traces: Arc<Semaphore>,
-    pub(crate) new_clients: NewClients,
 }
 
 impl Handle {
@@ -109,14 +106,7 @@ impl Handle {
     ) -> Self {
         let traces = Arc::new(Semaphore::new(MOST_TRACES));
         let (shards, carriers) = (shards.into(), carriers.into());
-        Self {
-            shards,
-            carriers,
-            addresses,
-            commands: Arc::default(),
-            traces,
-            new_clients: Default::default(),
-        }
+        Self { shards, carriers, addresses, commands: Arc::default(), traces }
     }
 
     fn threads(&self) -> impl Iterator<Item = &doorbell::Sender<ControlMessage>> {
@@ -230,12 +220,6 @@ impl Handle {
         generation: Generation,
     ) -> Result<Vec<Option<Qemu>>, Stopped> {
         self.ask_about(disk, |reply| ControlMessage::GuestsOf(disk, generation, reply)).await
-    }
-
-    /// Waits for the disks whose clients have changed since the last call, and gives each one's attachment or intent.
-    pub async fn disks_with_new_clients(&self) -> BTreeMap<DiskId, Generation> {
-        drop(self.new_clients.subscribe().wait_for(|it| !it.is_empty()).await);
-        self.new_clients.send_replace(BTreeMap::new())
     }
 
     /// Whether the disk has no guest that can migrate, or only one that has been seen to leave.

@@ -1,7 +1,8 @@
 //! Incremental backups on real processes.
 
+mod idle_qemu;
+
 use std::collections::BTreeSet;
-use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -15,6 +16,8 @@ use serde_json::{Value, json};
 use tandem_admin::Config;
 use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
+
+use crate::idle_qemu::qemu_with;
 
 const MIB: usize = 1 << 20;
 const CHUNK: u64 = 64 << 10;
@@ -602,29 +605,13 @@ fn a_failed_run_does_not_stop_the_next() -> Result<()> {
     Ok(())
 }
 
-/// A QEMU of this name that has opened a disk.
-fn qemu_with(name: &str, uri: &str) -> Result<KillOnDrop> {
-    let fetch = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/fetch-guest-tools");
-    let tools = run_tool(&mut Command::new(fetch))?;
-    let mut qemu = Command::new(Path::new(tools.trim()).join("bin/qemu-system-x86_64"));
-    qemu.args(["-name", &format!("guest={name}")]);
-    qemu.args("-machine none -S -nodefaults -display none -qmp stdio -drive".split(' '));
-    qemu.arg(format!("if=none,format=raw,file={uri}"));
-    let mut qemu = KillOnDrop(qemu.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?);
-    // It answers a command only once it has opened its disks.
-    qemu.0.stdin.as_mut().context("no pipe")?.write_all(br#"{"execute": "qmp_capabilities"}"#)?;
-    let mut answers = BufReader::new(qemu.0.stdout.as_mut().context("no pipe")?).lines();
-    ensure!(answers.nth(1).context("QEMU has exited")??.contains("return"));
-    Ok(qemu)
-}
-
 #[test]
 fn a_groups_backup_has_every_disk_that_its_qemu_has_open_and_names_any_that_has_left() -> Result<()>
 {
     let cluster = cluster()?;
     let disks = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
     cluster.run(&["disk", "set", "plugged", "--group", ""])?;
-    let qemu = qemu_with("guest", &disks[1].uri)?;
+    let qemu = qemu_with(Some("guest"), &disks[1].uri)?;
 
     let report = back_up(&cluster, &["--group", "guest"])?;
     for disk in &disks {
@@ -702,68 +689,66 @@ fn a_run_that_waits_for_a_shared_disk_has_a_disk_that_joins_meanwhile() -> Resul
     Ok(())
 }
 
-/// The guest has `plugged` outside its group when its host dies, and has had no backup.
-fn lose_host_of_guest_with_plugged_disk() -> Result<(Cluster, [Disk; 2])> {
-    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(4).up()?;
-    let disks = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
-    Disk::full(&cluster, "unused", 1)?;
-    cluster.run(&["disk", "set", "plugged", "unused", "--group", ""])?;
-    let qemu = qemu_with("guest", &disks[1].uri)?;
-    wait_for_listing(&cluster, true)?;
-    cluster.kill("h1")?;
-    drop(qemu);
-    Ok((cluster, disks))
+/// The guest has `plugged` outside its group, and has had a backup with it.
+fn guest_with_plugged_disk() -> Result<(Cluster, KillOnDrop)> {
+    let cluster = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem")).hosts(3).up()?;
+    let [_, plugged] = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
+    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
+    let qemu = qemu_with(Some("guest"), &plugged.uri)?;
+    ensure!(
+        contents(&image(&back_up(&cluster, &["--group", "guest"])?["plugged"])?)? == plugged.model
+    );
+    Ok((cluster, qemu))
 }
 
-fn wait_for_listing(cluster: &Cluster, is_listed: bool) -> Result<()> {
-    let config = Config::load(&cluster.config_path())?;
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let registry = runtime.block_on(async {
-        anyhow::Ok(config.registry(config.credentials(tandem_tls::Role::Admin)?))
-    })?;
-    wait_for("the list of the guest's other disks", || {
-        let list = runtime.block_on(registry.other_disks("guest"))?;
-        ensure!(list.names.contains("plugged") == is_listed);
-        Ok(())
+/// Detaches the guest's hot-plugged disk. `give` must attach a disk of that name, and return its URI.
+fn check_backups_lack_disk_given_away(give: fn(&Cluster) -> Result<String>) -> Result<()> {
+    let (cluster, qemu) = guest_with_plugged_disk()?;
+    drop(qemu);
+    wait_for("the detach", || cluster.run(&["disk", "detach", "plugged"]))?;
+    let _another = qemu_with(Some("another"), &give(&cluster)?)?;
+    let report = back_up(&cluster, &["--group", "guest"])?;
+    assert!(report["root"].is_object() && report["plugged"].is_null(), "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_groups_backup_lacks_a_plugged_disk_that_another_guest_got_after_a_restart() -> Result<()> {
+    check_backups_lack_disk_given_away(|cluster| {
+        cluster.kill("h1")?;
+        cluster.start("h1")?;
+        Ok(cluster.attach("plugged", "h1")?.nbd)
     })
 }
 
 #[test]
-fn a_groups_backup_has_its_hot_plugged_disk_after_a_failover() -> Result<()> {
-    let (cluster, disks) = lose_host_of_guest_with_plugged_disk()?;
-    cluster.run(&["host", "failover", "h1"])?;
-    let report = back_up(&cluster, &["--group", "guest"])?;
-    for disk in &disks {
-        ensure!(contents(&image(&report[disk.name])?)? == disk.model);
-    }
-    assert!(report["unused"].is_null(), "{report}");
-    Ok(())
+fn a_groups_backup_lacks_another_guests_disk_that_has_the_name_of_a_plugged_one() -> Result<()> {
+    check_backups_lack_disk_given_away(|cluster| {
+        cluster.run(&["disk", "remove", "plugged"])?;
+        fs::remove_file(cluster.array_path("plugged"))?;
+        cluster.create_disk("plugged", "1M")?;
+        Ok(cluster.attach("plugged", "h1")?.nbd)
+    })
 }
 
 #[test]
-fn a_groups_backup_fails_while_a_force_has_left_its_hot_plugged_disk_behind() -> Result<()> {
-    let (cluster, [_, plugged]) = lose_host_of_guest_with_plugged_disk()?;
-    cluster.force_attach("root", "h2")?;
-    let error = failure(&mut backup(&cluster, &["--group", "guest"])?)?.to_string();
-    assert!(error.contains("attached to"), "{error}");
-    cluster.force_attach("plugged", "h2")?;
-    let report = back_up(&cluster, &["--group", "guest"])?;
-    ensure!(contents(&image(&report["plugged"])?)? == plugged.model);
-    Ok(())
+fn a_groups_backup_lacks_a_once_plugged_disk_after_a_failover_to_its_new_host() -> Result<()> {
+    check_backups_lack_disk_given_away(|cluster| {
+        let uri = cluster.attach("plugged", "h2")?.nbd;
+        cluster.kill("h1")?;
+        cluster.run(&["host", "failover", "h1", "--to", "h2"]).map(|_| uri)
+    })
 }
 
 #[test]
-fn a_hot_plugged_disk_leaves_a_groups_backups_when_another_guest_opens_it() -> Result<()> {
-    let cluster = cluster()?;
-    let [_, plugged] = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
-    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
-    let first = qemu_with("guest", &plugged.uri)?;
-    wait_for_listing(&cluster, true)?;
-    drop(first);
-    assert!(back_up(&cluster, &["--group", "guest"])?["plugged"].is_object());
-    let _second = qemu_with("another", &plugged.uri)?;
-    wait_for_listing(&cluster, false)?;
-    assert!(back_up(&cluster, &["--group", "guest"])?["plugged"].is_null());
+fn still_open_a_groups_backup_lacks_its_plugged_disk_after_its_hosts_death() -> Result<()> {
+    let (cluster, qemu) = guest_with_plugged_disk()?;
+    cluster.kill("h1")?;
+    drop(qemu);
+    cluster.run(&["host", "failover", "h1", "--to", "h2"])?;
+    let report = back_up(&cluster, &["--group", "guest"])?;
+    assert!(report["root"].is_object(), "{report}");
+    assert!(report["plugged"].is_null(), "the bug is fixed");
     Ok(())
 }
 
@@ -810,21 +795,5 @@ fn runs_verify_a_large_disk_in_turns_and_say_so_while_a_restores_check_reads_all
     fs::rename(plain, &full)?;
     assert!(failure(&mut verify(&full))?.to_string().contains("has no digest"));
     assert_eq!(coverage(&run(&[])?), [0, all].map(Some));
-    Ok(())
-}
-
-#[test]
-fn still_open_a_disk_is_not_listed_if_etcd_is_away_from_its_hot_plug_until_its_host_dies()
--> Result<()> {
-    let cluster = cluster()?;
-    let [_, plugged] = [Disk::full(&cluster, "root", 1)?, Disk::full(&cluster, "plugged", 1)?];
-    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
-    cluster.kill("etcd")?;
-    let qemu = qemu_with("guest", &plugged.uri)?;
-    cluster.kill("h1")?;
-    drop(qemu);
-    cluster.start("etcd")?;
-    cluster.run(&["host", "failover", "h1"])?;
-    assert!(back_up(&cluster, &["--group", "guest"])?["plugged"].is_null(), "the bug is fixed");
     Ok(())
 }

@@ -1,5 +1,7 @@
 //! `tandem host failover`, on real processes.
 
+mod idle_qemu;
+
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -9,6 +11,8 @@ use serde::Deserialize;
 use tandem_array::VolumeFault;
 use tandem_cluster::harness::{Builder, Cluster, wait_for, wait_until};
 use tandem_guest::Client;
+
+use crate::idle_qemu::qemu_with;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const FAILOVER: [&str; 3] = ["host", "failover", "h1"];
@@ -505,6 +509,27 @@ fn it_passes_over_a_host_that_holds_the_disk_back() -> Result<()> {
     cluster.force_attach("d0", "h2")?;
     cluster.kill("h2")?;
     let Failover { disks } = cluster.json(&["host", "failover", "h2"])?;
+    check_served(&cluster, &disks, 1)
+}
+
+#[test]
+fn it_passes_over_a_host_that_holds_a_hot_plugged_disk_back() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    hold_back_d0(&cluster)?;
+    // The group goes to h1, which has the least load.
+    for name in ["a", "b", "c", "d"] {
+        cluster.create_disk(name, "8M")?;
+        cluster.attach(name, "h3")?;
+    }
+    cluster.force_attach("d1", "h2")?;
+    cluster.run(&["disk", "set", "d1", "--group", "guest"])?;
+    let qemu = qemu_with(Some("guest"), &cluster.force_attach("d0", "h2")?.nbd)?;
+    cluster.run(&["disk", "checkpoint", "--group", "guest", "--job", "a"])?;
+    cluster.run(&["disk", "checkpoint", "--group", "guest", "--job", "a", "--release"])?;
+    cluster.kill("h2")?;
+    drop(qemu);
+    let Failover { mut disks } = cluster.json(&["host", "failover", "h2"])?;
+    disks.retain(|it| it.name == "d0");
     check_served(&cluster, &disks, 1)
 }
 

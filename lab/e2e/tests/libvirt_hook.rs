@@ -1,5 +1,7 @@
 //! The libvirt hook, called in the order and with the arguments that libvirt 9 uses.
 
+mod idle_qemu;
+
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::PermissionsExt;
@@ -10,6 +12,8 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tandem_cluster::harness::{Cluster, TIMEOUT};
 use tandem_guest::Client;
+
+use crate::idle_qemu::qemu_with;
 
 const BOOT: [&str; 3] = ["prepare begin", "start begin", "started begin"];
 const RECEIVE: [&str; 4] = ["migrate begin", "prepare begin", "start begin", "started begin"];
@@ -567,9 +571,8 @@ fn a_start_with_another_hosts_printed_address_leaves_the_group_as_it_is() -> Res
     Ok(())
 }
 
-#[test]
-fn a_stopped_guests_group_covers_its_hot_plugged_disk_but_not_once_the_members_have_left()
--> Result<()> {
+/// A cluster with a guest that has stopped on h1, and had hot-plugged `plugged` at its printed address.
+fn stopped_guest_with_plugged_disk() -> Result<Cluster> {
     let cluster = running_guest()?;
     cluster.create_disk("plugged", "16M")?;
     let printed = cluster.attach("plugged", "h1")?.vhost_user.expect("it has one");
@@ -577,7 +580,36 @@ fn a_stopped_guests_group_covers_its_hot_plugged_disk_but_not_once_the_members_h
     let domain = with_sockets(&[&fixed("root"), &fixed("data"), &printed]);
     assert!(hook_with_definition(&cluster, "h1", &END, &domain)?);
     assert_eq!(covered(&cluster)?, ["data", "plugged", "root"]);
+    Ok(cluster)
+}
 
+#[test]
+fn a_stopped_guests_group_covers_its_hot_plugged_disk_after_a_tool_has_opened_it() -> Result<()> {
+    let cluster = stopped_guest_with_plugged_disk()?;
+    let uri = cluster.attach("plugged", "h1")?.nbd;
+    let guest = qemu_with(Some("guest"), &uri)?;
+    assert_eq!(covered(&cluster)?, ["data", "plugged", "root"]);
+    drop(guest);
+    let tool = qemu_with(None, &format!("{uri},readonly=on"))?;
+    assert_eq!(covered(&cluster)?, ["data", "plugged", "root"]);
+    drop(tool);
+    assert_eq!(covered(&cluster)?, ["data", "plugged", "root"]);
+    Ok(())
+}
+
+#[test]
+fn still_open_a_stopped_guests_group_covers_a_plugged_disk_that_another_guest_got() -> Result<()> {
+    let cluster = stopped_guest_with_plugged_disk()?;
+    cluster.run(&["disk", "detach", "plugged"])?;
+    let _another = qemu_with(Some("another"), &cluster.attach("plugged", "h1")?.nbd)?;
+    assert_eq!(covered(&cluster)?, ["data", "plugged", "root"], "the bug is fixed");
+    Ok(())
+}
+
+#[test]
+fn a_stopped_guests_group_covers_its_hot_plugged_disk_but_not_once_the_members_have_left()
+-> Result<()> {
+    let cluster = stopped_guest_with_plugged_disk()?;
     cluster.run(&["disk", "set", "root", "data", "--group", "renamed"])?;
     let error = format!("{:#}", covered(&cluster).expect_err("that is only a part of the guest"));
     assert!(error.contains("no disk is in the group"), "{error}");

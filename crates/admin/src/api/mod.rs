@@ -18,7 +18,6 @@ mod metrics;
 mod openapi;
 mod operation_table;
 mod operations;
-mod plugged;
 mod problem;
 mod recent_forces;
 mod reports;

@@ -180,10 +180,7 @@ impl Operator {
                     continue;
                 }
                 let alive = self.live_destinations(&groups, dead, &heirs, &fleet, force).await?;
-                let mut hosts = choose_hosts(&groups, &heirs, &alive, &run.unbound, to);
-                if to.is_none() {
-                    self.keep_plugged_disks_with_their_groups(&groups, &mut hosts).await?;
-                }
+                let hosts = choose_hosts(&groups, &heirs, &alive, &run.unbound, to);
                 for (group, host) in groups.iter().zip(hosts) {
                     let mut group = group.clone();
                     if group.iter().any(|it| going_to(it) == Some(host)) {
@@ -317,26 +314,6 @@ impl Operator {
         };
         let alive = try_join_all(BTreeSet::from_iter(hosts).into_iter().map(if_alive)).await?;
         Ok(alive.into_iter().flatten().collect())
-    }
-
-    /// A backup needs all of a guest's disks on one host. `hosts` has one for each of `groups`.
-    async fn keep_plugged_disks_with_their_groups(
-        &self,
-        groups: &[Vec<&Entry>],
-        hosts: &mut [HostId],
-    ) -> Result<()> {
-        let is_loose = |it: &Entry| it.spec.group.is_none() && it.migration.is_none();
-        let loose = groups.iter().enumerate().filter(|(_, it)| is_loose(it[0]));
-        let loose = BTreeMap::from_iter(loose.map(|(at, it)| (&it[0].spec.name, at)));
-        let named = groups.iter().zip(hosts.iter()).filter(|_| !loose.is_empty());
-        let named = named.filter_map(|(it, host)| Some((it[0].spec.group.clone()?, *host)));
-        let list = async |(group, host): (String, HostId)| {
-            self.with_retries(|| self.registry.other_disks(&group)).await.map(|it| (it.names, host))
-        };
-        for (names, host) in try_join_all(Vec::from_iter(named.map(list))).await? {
-            names.iter().filter_map(|it| loose.get(it)).for_each(|at| hosts[*at] = host);
-        }
-        Ok(())
     }
 
     /// The disks of those groups that their destination has declined, if it says that no guest of theirs is there.

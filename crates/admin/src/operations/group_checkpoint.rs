@@ -30,24 +30,20 @@ impl Operator {
             if disks.is_empty() && others.had_members {
                 return Err(Error::NoSuchGroup(group.to_owned()));
             }
-            let is_scattered = others.may_be_scattered(&disks);
             for name in others.names {
                 // While the guest is off, the disk can go to another host, or to one guest alone.
                 let is_still_its = |it: &Entry| {
                     let hosts = hosts_of(std::slice::from_ref(it));
                     (it.spec.is_shared || it.spec.group.is_none())
-                        && (homes.is_empty()
-                            || !hosts.is_disjoint(&homes)
-                            || is_scattered && !hosts.is_empty())
+                        && (homes.is_empty() || !hosts.is_disjoint(&homes))
                 };
                 disks.extend(self.find(&name).await?.map(|it| it.entry).filter(is_still_its));
             }
             if disks.is_empty() {
                 return Err(Error::NoSuchGroup(group.to_owned()));
             }
-            // The list may lack a disk that has only just been plugged in. A dead host may have one that was left behind.
+            // No hook hears of a hot-plugged disk.
             let attached = disks.iter().filter_map(|it| Some(it.attachment?.host));
-            let attached = attached.filter(|it| homes.is_empty() || homes.contains(it));
             let mut clients = Vec::new();
             for host in BTreeSet::from_iter(attached) {
                 clients.push(self.client(host).await?);
