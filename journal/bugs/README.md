@@ -552,6 +552,8 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [removal-erases-another-users-drive.md](removal-erases-another-users-drive.md): `host drive remove` zeroed somebody else's file system.
 - [renewal-makes-the-next-backup-miss-changes.md](renewal-makes-the-next-backup-miss-changes.md): A renewal made a second checkpoint, and later backups lacked the writes in between.
 - [restart-forgets-a-writer-behind-a-fork.md](restart-forgets-a-writer-behind-a-fork.md): A restart forgot a writer that was behind a forking proxy, or out of sight.
+- [forked-writer-leaves-two-places.md](forked-writer-leaves-two-places.md): A forked writer left two places.
+- [reader-shuts-an-unseen-guest-out.md](reader-shuts-an-unseen-guest-out.md): A reader shut an unseen guest out.
 - [stale-copy-behind-a-proxy-takes-the-disk.md](stale-copy-behind-a-proxy-takes-the-disk.md): A stale copy behind a proxy took the disk.
 - [stale-copy-takes-a-shared-disk.md](stale-copy-takes-a-shared-disk.md): A stale copy took a shared disk.
 - [restart-forgets-a-hidden-guest.md](restart-forgets-a-hidden-guest.md): A restart forgot that a client was a guest.

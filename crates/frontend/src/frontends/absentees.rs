@@ -5,11 +5,11 @@
 //! place until it is back, or until its process has ended and no earlier relay has its socket.
 //!
 //! A proxy that forks for each connection loses that child at a restart. The proxy then stands in for it, and
-//! its next child that wants a place gets that one.
+//! its next child that wants a place gets all of that child's.
 //!
 //! An NBD client that the daemon cannot see, as from a container, counts until it connects again.
 //! Before Linux 6.9 nothing shows that it has, so there it counts until the attachment ends. It keeps
-//! nobody else out, since nothing would end that. If another takes its place, it is *displaced*: it may never
+//! nobody else out, since nothing would end that. If another writes meanwhile, it is *displaced*: it may never
 //! write again, because it would repeat its unanswered writes on top of the other's.
 
 use std::collections::BTreeSet;
@@ -33,6 +33,17 @@ pub(super) struct Absentee {
 impl Absentee {
     fn is_unseen(&self) -> bool {
         self.was.protocol == Protocol::Nbd && self.was.process.is_some_and(|it| !it.is_seen())
+    }
+
+    /// Its inode, if it is out of sight, has a place, and can be recognised when it returns.
+    fn unseen_holder(&self) -> Option<u64> {
+        let inode = self.was.process?.inode;
+        (self.is_unseen() && self.was.place.is_some() && inode != 0).then_some(inode)
+    }
+
+    fn is_displaced_by(&self, writer: Party) -> bool {
+        self.unseen_holder()
+            .is_some_and(|inode| writer.process().is_none_or(|it| it.inode != inode))
     }
 
     fn has_exited(&self) -> bool {
@@ -135,36 +146,45 @@ impl Absentees {
         })
     }
 
-    /// Takes off the list a holder that `party` comes back for, through `proxy` or as that proxy itself.
-    pub fn take_place_of_proxy(
-        &mut self,
-        party: Party,
-        proxy: Option<Process>,
-    ) -> Option<Attendee> {
-        let is_it = |it: &Absentee| {
-            let mut origins = proxy.into_iter().chain(party.process());
-            it.stand_in().is_some_and(|stand_in| origins.any(|it| stand_in.returns_as(it)))
-                && party.is_guest() >= it.was.is_guest()
+    /// The child that `party` comes back for, through `proxy` or as that proxy itself, and whether that was a guest.
+    pub fn forerunner(&self, party: Party, proxy: Option<Process>) -> Option<(Process, bool)> {
+        let child_of = |it: &Absentee| {
+            let (stand_in, mut origins) =
+                (it.stand_in()?, proxy.into_iter().chain(party.process()));
+            it.was.process.filter(|_| origins.any(|it| stand_in.returns_as(it)))
         };
-        Some(self.absent.remove(self.absent.iter().position(is_it)?).was)
+        let was_guest =
+            |child| self.iter().any(|it| it.was.process == Some(child) && it.was.is_guest());
+        let children = self.iter().filter_map(child_of).map(|it| (it, was_guest(it)));
+        children.filter(|it| party.is_guest() >= it.1).max_by_key(|it| it.1)
+    }
+
+    /// Forgets every connection of a child whose successor has its place.
+    pub fn forget_child(&mut self, child: Process) {
+        self.absent.retain(|it| it.was.process != Some(child));
     }
 
     /// Takes those off the list that a connection is known to replace: by its very socket, or by a process
-    /// that connects only for itself.
+    /// that connects only for itself. An unseen holder has kept nobody out, so it gets only a tool's place back,
+    /// and that only if it `may_write`. Otherwise it stays on the list, where it can still be displaced.
     pub fn take(
         &mut self,
         process: Option<Process>,
         protocol: Protocol,
         socket: Option<u64>,
+        may_write: bool,
     ) -> Vec<Attendee> {
         let is_it = |it: &mut Absentee| {
             let (was, may_be_another) = (it.was, matches!(it.was.place, Some(Party::Behind(_))));
             let is_own = was.process.zip(process).is_some_and(|(it, now)| it.returns_as(now));
+            let is_back = if it.unseen_holder().is_some() { may_write } else { !may_be_another };
             was.transit.is_some_and(|it| Some(it.socket) == socket)
-                || is_own && was.protocol == protocol && (!may_be_another || it.is_unseen())
+                || is_own && was.protocol == protocol && is_back
         };
-        let with_held_place =
-            |it: Absentee| Attendee { place: it.was.place.filter(|_| !it.is_unseen()), ..it.was };
+        let with_held_place = |it: Absentee| {
+            let held = |place| if it.is_unseen() { Party::Tool(process) } else { place };
+            Attendee { place: it.was.place.map(held), ..it.was }
+        };
         self.absent.extract_if(.., is_it).map(with_held_place).collect()
     }
 
@@ -186,19 +206,34 @@ impl Absentees {
         &self.displaced
     }
 
-    /// `party` has got the only place, so no other holder that is out of sight may come back to it.
-    pub fn displace_unseen(&mut self, party: Party) {
-        let is_anothers = |inode: &u64| party.process().is_none_or(|it| it.inode != *inode);
-        for it in self.absent.iter_mut().filter(|it| it.is_unseen()) {
-            let inode = it.was.process.map(|it| it.inode).filter(|it| *it != 0 && is_anothers(it));
-            self.displaced.extend(inode.filter(|_| it.was.place.take().is_some()));
+    pub fn has_unseen_holder(&self) -> bool {
+        self.iter().any(|it| it.unseen_holder().is_some())
+    }
+
+    pub fn has_one_displaced_by(&self, writer: Party) -> bool {
+        self.iter().any(|it| it.is_displaced_by(writer))
+    }
+
+    /// `writer` writes to an unshared disk, so no other holder that is out of sight may come back to its place.
+    pub fn displace_unseen(&mut self, writer: Party) {
+        for it in self.absent.iter_mut().filter(|it| it.is_displaced_by(writer)) {
+            self.displaced.extend(it.unseen_holder());
+            it.was.place = None;
         }
     }
 
-    /// A guest has been admitted in the stead of one that is out of sight, or may be that one.
-    pub fn replace_unseen_guest(&mut self) {
-        let unseen = self.absent.iter_mut().find(|it| it.is_unseen() && it.was.is_guest());
-        unseen.into_iter().for_each(|it| it.was.place = None);
+    /// Forgets an unseen holder that has a place again.
+    pub fn forget_unseen(&mut self, party: Party) {
+        self.absent.retain(|it| it.unseen_holder().is_none() || it.is_displaced_by(party));
+    }
+
+    /// A guest has been admitted in the stead of one that is out of sight, or may be that one. It may also be
+    /// a reader, so one that a write would displace is left to that.
+    pub fn replace_unseen_guest(&mut self, is_shared: bool) {
+        let is_replaced = |it: &&mut Absentee| {
+            it.is_unseen() && it.was.is_guest() && (is_shared || it.unseen_holder().is_none())
+        };
+        self.absent.iter_mut().find(is_replaced).into_iter().for_each(|it| it.was.place = None);
     }
 
     /// Forgets the holders that have been killed, so that none of them gets its place back.

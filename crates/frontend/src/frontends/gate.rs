@@ -16,6 +16,7 @@ use super::{Client, Frontends};
 use crate::connection::{Access, Hangup, Manner};
 use crate::listener::Protocol;
 use crate::party::{Company, Holder, Party, Presence, obstacle};
+use crate::process::Process;
 use crate::qemu::Program;
 
 fn writes(request: &GuestRequest) -> bool {
@@ -82,6 +83,9 @@ impl Frontends {
         self.evict_holders(disk, |it| it.process != process && it.has_hung_up());
 
         let is_current = self.is_current(key);
+        if is_current {
+            self.displace_unseen(key);
+        }
         let client = self.client(key).expect("it has not given way to itself");
         let is_open = client.is_identified() && !client.session.budget.has_orphan_writes();
         let changes_disk = |it: &GuestRequest| writes(it) || matches!(it.op, GuestOp::Arrive);
@@ -95,6 +99,27 @@ impl Frontends {
             self.unanswered[passed.id.0 as usize].permit.enter_window();
         }
         self.client(key).expect("it is still there").at_gate = waiting;
+    }
+
+    /// Shuts out the absent holders that are out of sight, if a connection is about to write in their stead.
+    fn displace_unseen(&mut self, key: usize) {
+        let client = self.client(key).expect("only a client writes");
+        let is_writing = client.is_identified() && client.at_gate.iter().any(writes);
+        let (disk, writer) = (client.session.export.disk, client.place.filter(|_| is_writing));
+        let Some(writer) = writer.filter(|it| self.would_displace(disk, *it)) else { return };
+        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
+        offer.absentees.displace_unseen(writer);
+        // No connection may write before the next daemon would know of this.
+        for key in offer.clients.clone() {
+            self.client(key).expect("an offer lists only clients").is_on_record = false;
+        }
+        self.record_attendance(disk);
+        self.clients_changed(disk);
+    }
+
+    fn would_displace(&self, disk: DiskId, writer: Party) -> bool {
+        let offer = &self.offers[&disk];
+        !offer.export.is_shared && offer.absentees.has_one_displaced_by(writer)
     }
 
     /// Gives a place to a connection that has shown itself to be a guest's, or turns that guest away.
@@ -154,11 +179,21 @@ impl Frontends {
     fn seat(&mut self, key: usize, party: Party) -> Result<(), Refusal> {
         let client = self.client(key).expect("only a client has a place");
         let (disk, proxy) = (client.session.export.disk, client.proxy);
-        let offer = self.offers.get_mut(&disk).expect("a client has an offer");
-        let own = offer.absentees.take_place_of_proxy(party, proxy);
+        let offer = &self.offers[&disk];
+        let (child, was_guest) = offer.absentees.forerunner(party, proxy).unzip();
+        let mut holders = self.holders_but(disk, Some(key), child);
         // A tool's place is no reason to let a guest past another guest.
-        if own.is_none_or(|it| it.is_guest() != party.is_guest()) {
-            self.judge_party(disk, party, Some(key))?;
+        if was_guest == Some(party.is_guest()) {
+            // It may be another client of that proxy, so it never joins a writer on an unshared disk.
+            holders.retain(|it| !offer.export.is_shared && it.presence == Presence::Connected);
+        }
+        self.judge_among(disk, party, &holders)?;
+        if let Some(child) = child {
+            self.offers
+                .get_mut(&disk)
+                .expect("a client has an offer")
+                .absentees
+                .forget_child(child);
         }
         self.give_place(key, party);
         Ok(())
@@ -171,14 +206,22 @@ impl Frontends {
         newcomer: Party,
         own: Option<usize>,
     ) -> Result<(), Refusal> {
+        self.judge_among(disk, newcomer, &self.holders(disk, own))
+    }
+
+    fn judge_among(
+        &self,
+        disk: DiskId,
+        newcomer: Party,
+        holders: &[Holder],
+    ) -> Result<(), Refusal> {
         let export = &self.offers[&disk].export;
-        let holders = self.holders(disk, own);
         let (name, company) = (export.name.clone(), Company::of(export));
         let displaced = self.offers[&disk].absentees.displaced();
         if newcomer.process().is_some_and(|it| displaced.contains(&it.inode)) {
             return Err(Refusal::Displaced { newcomer });
         }
-        let Some(Holder { party: holder, presence }) = obstacle(newcomer, &holders, company) else {
+        let Some(Holder { party: holder, presence }) = obstacle(newcomer, holders, company) else {
             return Ok(());
         };
         Err(match presence {
@@ -189,6 +232,16 @@ impl Frontends {
     }
 
     fn holders(&self, disk: DiskId, except: Option<usize>) -> Vec<Holder> {
+        self.holders_but(disk, except, None)
+    }
+
+    /// Leaves out one connection, and the places of a proxy's `child` that has gone.
+    fn holders_but(
+        &self,
+        disk: DiskId,
+        except: Option<usize>,
+        child: Option<Process>,
+    ) -> Vec<Holder> {
         let others = self.present_clients(disk).filter(|it| Some(it.session.key) != except);
         let connected = others.filter_map(|it| {
             let party = it.place?;
@@ -196,6 +249,7 @@ impl Frontends {
             Some(Holder { party, presence })
         });
         let absentees = self.offers[&disk].absentees.iter();
+        let absentees = absentees.filter(|it| child.is_none() || it.was.process != child);
         connected.chain(absentees.filter_map(|it| it.holder(self.is_handing_over(disk)))).collect()
     }
 
@@ -206,12 +260,12 @@ impl Frontends {
         let is_handing_over = self.is_handing_over(disk);
         let offer = self.offers.get_mut(&disk).expect("a client has an offer");
         let absentees = &mut offer.absentees;
-        if !offer.export.is_shared {
-            absentees.displace_unseen(party);
+        if protocol == Protocol::Nbd {
+            absentees.forget_unseen(party);
         }
         let is_nameless = party.process().is_none_or(|it| !it.returns_as(it));
         if party.is_guest() && (is_nameless || !offer.export.is_shared) {
-            absentees.replace_unseen_guest();
+            absentees.replace_unseen_guest(offer.export.is_shared);
         }
         let own = absentees.take_place(party, protocol, is_handing_over);
         absentees.strike_off_gone(is_handing_over);
@@ -238,8 +292,10 @@ impl Frontends {
         let holders = self.present_clients(disk).filter(|it| it.place.is_some());
         let is_alone = BTreeSet::from_iter(holders.map(|it| it.process)).len() <= 1;
         for key in self.offers[&disk].clients.clone() {
+            let place = self.client(key).and_then(|it| it.place);
+            let is_settled = place.is_some_and(|it| !self.would_displace(disk, it));
             let client = self.client(key).expect("an offer lists only clients");
-            let has_passed = is_alone && client.place.is_some() && client.is_on_record;
+            let has_passed = is_alone && is_settled && client.is_on_record;
             client.skips_gate =
                 client.is_identified() && (has_passed || client.generation() != latest);
         }

@@ -10,6 +10,7 @@ use super::{Client, Frontends};
 use crate::connection::{Hangup, RingState};
 use crate::listener::Protocol;
 use crate::offer_log::Attendee;
+use crate::party::Party;
 use crate::process::{self, Process};
 use crate::qemu::{Program, Qemu};
 
@@ -92,9 +93,11 @@ impl Frontends {
         let client = self.client(key).expect("only a client is identified");
         let (disk, generation) = (client.session.export.disk, client.generation());
         let (protocol, socket) = (client.protocol, client.socket_inode());
+        let may_write = self.offers[&disk].absentees.has_unseen_holder()
+            && self.judge_party(disk, Party::Tool(process), Some(key)).is_ok();
         let offer = self.offers.get_mut(&disk).expect("a client has an offer");
         let absences = match generation == offer.export.generation {
-            true => offer.absentees.take(process, protocol, socket),
+            true => offer.absentees.take(process, protocol, socket, may_write),
             false => Vec::new(),
         };
         let client = self.client(key).expect("only a client is identified");

@@ -33,7 +33,7 @@ fn shared() -> Export {
 }
 
 /// Changes what a daemon that has gone has left on record.
-fn edit_record(dir: &TempDir, edit: impl FnOnce(&mut serde_json::Value)) {
+pub fn edit_record(dir: &TempDir, edit: impl FnOnce(&mut serde_json::Value)) {
     let files = dir.path().read_dir().unwrap().map(|it| it.unwrap().path());
     let path = { files }.find(|it| it.extension().is_some_and(|it| it == "offer")).unwrap();
     let mut record = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
@@ -239,7 +239,8 @@ fn a_vmm_that_sets_its_device_up_only_after_a_restart_is_judged_like_a_new_one()
     relay.finish();
     assert!(first.can("write"));
     let _ = late.set_vring_num(0, 64);
-    assert!(late.get_features().and_then(|_| late.get_features()).is_err());
+    // It is judged once another thread has read its command line.
+    wait_until("it is hung up on", || late.get_features().is_err());
     assert!(refusal(&host).contains(&format!("QEMU process {} has the disk", first.pid())));
 }
 

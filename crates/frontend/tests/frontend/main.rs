@@ -1,6 +1,7 @@
 //! The front ends, over real sockets, in front of disks that live in memory.
 #![allow(clippy::unwrap_used)]
 
+mod absent_writers;
 mod company;
 mod descriptors;
 mod gate;

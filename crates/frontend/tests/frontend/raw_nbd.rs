@@ -72,6 +72,15 @@ impl RawNbd {
         Self::greet_on(socket).choose("")
     }
 
+    /// Asks for metadata contexts first, as only a QEMU does.
+    pub fn open_as_qemu_on(socket: UnixStream) -> Self {
+        let mut client = Self::greet_on(socket);
+        client.send(&option(10, &[0; 8]));
+        let len = (&client.receive(20)[16..]).get_u32();
+        client.receive(len as usize);
+        client.choose("")
+    }
+
     pub fn open_at(addresses: &Addresses) -> Self {
         Self::open_on(UnixStream::connect(&addresses.nbd_socket).unwrap())
     }
