@@ -15,6 +15,15 @@ Three such rows had turned out to be bugs in the release before. So each was rea
 
 Earlier fixes had already narrowed a LUN that is mapped anew, on LIO, and the sectors that a power cut harms. They had also made `--finish` refuse beside a silent source.
 
+## The cost
+
+A tester of second writers found two changes from 0.6.0, which break no promise.
+
+- A guest that is migrated by hand with a shared NBD disk has its other disks' writes wait for `--finish` too. If the source is failed over before that, the guest loses all of those disks. Under 0.6.0 it kept them.
+- A script that has arrived by `--from` counts as a guest for as long as it is connected, so the next migration's `--finish` needs `--force`. This was not mended, because nothing tells it from a guest behind a proxy, whose disk that `--finish` would take.
+
+The same tester found two bugs in the third fix: [a forked writer left two places](bugs/forked-writer-leaves-two-places.md), and [a reader shut an unseen guest out](bugs/reader-shuts-an-unseen-guest-out.md).
+
 ## What was left
 
 These were weighed from the code and the earlier journals. None was built.
