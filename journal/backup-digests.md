@@ -14,7 +14,18 @@ That digest is a sum over clusters. A run adds the clusters that it copies, and 
 
 ## Where it is kept
 
-It is in a header extension, so it is copied, moved and deleted with its image, and a run's folder still has only images. A separate file that had been lost would have looked like an image of 0.6.0, which has no digest and is taken as it is. The same goes for a trailer after the last cluster, when the end of a file is zeroed.
+It is in a header extension, so it is copied, moved and deleted with its image, and a run's folder still has only images. A separate file that had been lost would have looked like an image of 0.6.0, which has no digest. The same goes for a trailer after the last cluster, when the end of a file is zeroed.
+
+## After an image of 0.6.0
+
+| option | why not |
+| --- | --- |
+| Digest the old chain as it is found | This was the first design, and it was wrong. It [vouched for data that had rotted before](bugs/verify-vouches-for-what-was-never-compared.md). |
+| Mark the new images as resting on unverified data | `--verify` would refuse every image until the chain ended, up to 89 nights later. |
+| Compare the old chain with the checkpoint | That reads the whole disk as a full run does, and the chain too. It saves only space, and adds a third kind of run. |
+| Make the run a full one | This was chosen. Every digest is then of data that was read from a checkpoint. |
+
+It costs one full run for each chain at the upgrade, and another after each later run of 0.6.0 into that folder.
 
 ## What it costs
 

@@ -493,13 +493,64 @@ fn a_backup_is_full_if_data_that_it_would_rest_on_is_damaged() -> Result<()> {
 }
 
 #[test]
-fn a_chain_goes_on_from_an_image_without_a_digest_and_from_one_that_was_rebased() -> Result<()> {
-    let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(7));
-    let mut disk = Disk::full(&cluster, "vm", 12)?;
+fn a_backup_is_full_if_the_last_image_has_no_digest() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 12)?;
     // A converted image has no record in its header, as those of release 0.6.0 have none.
     let (first, plain) = (image(&back_up(&cluster, &["vm"])?["vm"])?, cluster.dir().join("plain"));
     run_tool(Command::new("qemu-img").args(["convert", "-O", "qcow2"]).args([&first, &plain]))?;
     fs::rename(plain, &first)?;
+    scribble(&first, 0)?;
+    assert!(failure(&mut verify(&first))?.to_string().contains("has no digest"));
+
+    let report = &back_up(&cluster, &["vm"])?["vm"];
+    assert!(contents(&image(report)?)? == disk.model, "{report}");
+    assert!(report["full_because"].to_string().contains("has no digest"), "{report}");
+    run_tool(&mut verify(&image(report)?))?;
+    assert_eq!(back_up(&cluster, &["vm"])?["vm"]["full"], false);
+    Ok(())
+}
+
+/// Changes what an image restores at an offset, and leaves its tables sound.
+fn scribble(image: &Path, offset: u64) -> Result<String> {
+    run_tool(Command::new("qemu-io").arg("-c").arg(format!("write {offset} 512")).arg(image))
+}
+
+#[test]
+fn an_image_whose_size_is_damaged_is_refused_though_only_zeros_are_added_or_lost() -> Result<()> {
+    const SIZE_AT: u64 = 24;
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "16M")?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &vec![1; MIB])?;
+    back_up(&cluster, &["vm"])?;
+    for mib in [24_u64, 8] {
+        let last = image(&back_up(&cluster, &["vm"])?["vm"])?;
+        run_tool(&mut verify(&last))?;
+        let file = fs::File::options().write(true).open(&last)?;
+        file.write_all_at(&(mib << 20).to_be_bytes(), SIZE_AT)?;
+        assert_eq!(contents(&last)?.len() as u64, mib << 20);
+        assert!(failure(&mut verify(&last))?.to_string().contains("is damaged"));
+        assert_eq!(back_up(&cluster, &["vm"])?["vm"]["full"], true);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_run_that_verifies_a_part_finds_data_where_the_disk_had_none() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.create_disk("vm", "8G")?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &vec![1; MIB])?;
+    scribble(&image(&back_up(&cluster, &["vm"])?["vm"])?, 7 << 30)?;
+    let report = &back_up(&cluster, &["vm", "--verified-bytes=0"])?["vm"];
+    assert!(report["full_because"].to_string().contains("is damaged"), "{report}");
+    Ok(())
+}
+
+#[test]
+fn a_chain_goes_on_from_an_image_that_was_rebased() -> Result<()> {
+    let (cluster, rng) = (cluster()?, &mut fastrand::Rng::with_seed(7));
+    let mut disk = Disk::full(&cluster, "vm", 12)?;
+    let first = image(&back_up(&cluster, &["vm"])?["vm"])?;
     for night in 0..4 {
         disk.work(rng)?;
         let report = &back_up(&cluster, &["vm"])?["vm"];
@@ -789,11 +840,5 @@ fn runs_verify_a_large_disk_in_turns_and_say_so_while_a_restores_check_reads_all
         assert!(report["full_because"].to_string().contains("is damaged"), "{report}");
         full = image(&report)?;
     }
-
-    let plain = cluster.dir().join("plain");
-    run_tool(Command::new("qemu-img").args(["convert", "-O", "qcow2"]).args([&full, &plain]))?;
-    fs::rename(plain, &full)?;
-    assert!(failure(&mut verify(&full))?.to_string().contains("has no digest"));
-    assert_eq!(coverage(&run(&[])?), [0, all].map(Some));
     Ok(())
 }

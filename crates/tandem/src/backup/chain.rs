@@ -21,8 +21,8 @@ struct Link {
 
 /// An image that a new one may rest on.
 pub struct Verified {
-    /// The id of its checkpoint, unless release 0.6.0 wrote it.
-    pub checkpoint: Option<String>,
+    /// The id of its checkpoint.
+    pub checkpoint: String,
     pub digest: Digest,
     pub coverage: Coverage,
 }
@@ -42,27 +42,27 @@ pub fn check_base(image: &Path, enough_bytes: u64) -> Result<Verified, String> {
 /// Fails unless `image` restores exactly what its run copied. It reads all of the data.
 pub fn check_all(image: &Path) -> Result<Coverage> {
     links_of(image)?.iter().try_for_each(|it| check_whole(&it.filename))?;
-    let Verified { checkpoint, coverage, .. } = check_data(image, u64::MAX)?;
-    ensure!(
-        checkpoint.is_some(),
-        "{} is readable, but has no digest, so nothing shows whether its data is right. Release 0.6.0 wrote none, and \
-         `qemu-img convert` drops it",
-        image.display()
-    );
-    Ok(coverage)
+    Ok(check_data(image, u64::MAX)?.coverage)
 }
 
 fn check_data(path: &Path, enough_bytes: u64) -> Result<Verified> {
+    let name = path.display();
+    let Record { checkpoint, size_bytes, mut digest } = image::record_of(path)?.with_context(|| {
+        format!(
+            "{name} is readable, but has no digest, so nothing shows whether its data is right. Release 0.6.0 wrote \
+             none, and `qemu-img convert` drops it"
+        )
+    })?;
     let chain = image::open_to_read(path)?;
-    let Some(Record { checkpoint, mut digest }) = image::record_of(path)? else {
-        let digest = Digest::of(&chain, std::iter::once(0..chain.size_bytes()?))?;
-        let coverage = Coverage { verified_bytes: 0, unverified_bytes: digest.data_bytes() };
-        return Ok(Verified { checkpoint: None, digest, coverage });
-    };
-    let path = path.display();
-    let damaged = || format!("the data in {path}, or in an image that it rests on, is damaged");
+    // The digest leaves zeros out, so it does not show where the disk ends.
+    let found_bytes = chain.size_bytes()?;
+    ensure!(
+        found_bytes == size_bytes,
+        "{name} is damaged: it restores {found_bytes} bytes, and its disk had {size_bytes}"
+    );
+    let damaged = || format!("the data in {name}, or in an image that it rests on, is damaged");
     let coverage = digest.verify(&chain, enough_bytes)?.with_context(damaged)?;
-    Ok(Verified { checkpoint: Some(checkpoint), digest, coverage })
+    Ok(Verified { checkpoint, digest, coverage })
 }
 
 fn qemu_img(verb: &str, image: &Path) -> Command {

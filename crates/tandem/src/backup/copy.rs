@@ -77,7 +77,8 @@ pub fn run(command: &mut Command) -> Result<Vec<u8>> {
 impl Copied {
     /// Returns once the image is durable. It does not need the checkpoint.
     pub fn finish(self) -> Result<()> {
-        let Self { copy: Copy { image, base, checkpoint, .. }, mut digest, changed, .. } = self;
+        let Self { copy, mut digest, changed, .. } = self;
+        let Copy { image, base, checkpoint, size_bytes, .. } = copy;
         if let Some(Base { path, digest: mut whole, .. }) = base {
             let replaced = image::open_to_read(&image.with_file_name(path))
                 .and_then(|base| Digest::of(&base, changed));
@@ -85,7 +86,8 @@ impl Copied {
             whole.add(&digest);
             digest = whole;
         }
-        image::finish(&image, &Record { checkpoint, digest }).context("cannot write its image")
+        let record = Record { checkpoint, size_bytes, digest };
+        image::finish(&image, &record).context("cannot write its image")
     }
 }
 

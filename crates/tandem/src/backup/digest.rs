@@ -103,7 +103,9 @@ impl Digest {
     /// Verifies the stripes whose turn it is, until they have `enough_bytes` of data, and passes the turn to the next
     /// ones. Returns `None` unless they are in `image` as this says.
     pub fn verify(&mut self, image: &Connection, enough_bytes: u64) -> Result<Option<Coverage>> {
-        let due = self.take_turn(enough_bytes);
+        let mut due = self.take_turn(enough_bytes);
+        // These need no reads, and the coverage has no bytes to show that they were left out.
+        due.extend((0..STRIPES).filter(|at| self.stripes[*at].clusters == 0));
         let starts = (0..image.size_bytes()?).step_by(REGION_BYTES as usize);
         let regions = starts.filter(|at| due.contains(&stripe_at(*at)));
         let found = Self::of(image, regions.map(|at| at..at + REGION_BYTES))?;
@@ -114,7 +116,7 @@ impl Digest {
     }
 
     /// Counts whole clusters, and none that is zeros.
-    pub fn data_bytes(&self) -> u64 {
+    fn data_bytes(&self) -> u64 {
         let clusters = self.stripes.iter().map(|it| it.clusters).fold(0, u64::saturating_add);
         clusters.saturating_mul(CLUSTER_BYTES as u64)
     }

@@ -22,6 +22,7 @@ pub const CLUSTER_BYTES: usize = 64 << 10;
 pub struct Record {
     /// The id of the checkpoint that it is a copy of.
     pub checkpoint: String,
+    pub size_bytes: u64,
     pub digest: Digest,
 }
 

@@ -323,9 +323,7 @@ fn base(image: Verified, path: PathBuf, export: &CheckpointExport) -> Result<Bas
     let changed = export.changed.as_ref().ok_or_else(|| Gap::OlderRelease.to_string())?;
     changed.everything_because.clone().map_or(Ok(()), Err)?;
     // A host finds the earlier checkpoint by its job's name, which a later checkpoint can have too.
-    if let Some((id, covered)) = image.checkpoint.zip(changed.since_checkpoints.as_ref())
-        && !covered.contains(&id)
-    {
+    if changed.since_checkpoints.as_ref().is_some_and(|it| !it.contains(&image.checkpoint)) {
         return Err("the disk does not remember the checkpoint of the last image".into());
     }
     Ok(Base { path, context: changed.context.clone(), digest: image.digest })
