@@ -346,6 +346,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [failover-gives-a-stale-copy-the-disk.md](failover-gives-a-stale-copy-the-disk.md): A fail-over gave a stale copy the disk.
 - [failover-loops-on-an-unchecked-size.md](failover-loops-on-an-unchecked-size.md): A fail-over never ended if one disk always failed its check of size.
 - [failover-passes-over-the-destination.md](failover-passes-over-the-destination.md): A fail-over took a disk from the guest at its migration's destination.
+- [stopped-guests-backup-has-anothers-disk.md](stopped-guests-backup-has-anothers-disk.md): A stopped guest's backups had a disk that had gone to another guest.
 - [failover-picks-a-host-without-a-path.md](failover-picks-a-host-without-a-path.md): A fail-over gave disks to the one host that could not reach the array.
 - [failover-switches-off-the-journals-pacing.md](failover-switches-off-the-journals-pacing.md): After a fail-over without a mirror, overwrites stopped until the debt had drained.
 - [fifth-force-forgets-a-guest.md](fifth-force-forgets-a-guest.md): A fifth force made a disk forget its first old guest.

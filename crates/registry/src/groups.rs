@@ -1,10 +1,11 @@
 //! Finding a group's disks, and replacing their entries all at once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
-use tandem_protocol::{DiskSpec, Revision};
+use tandem_log::DiskId;
+use tandem_protocol::{Attachment, DiskSpec, Entry, Generation, Revision};
 
 use crate::disks::unchanged;
 use crate::keys::{decode, disk_of, encode};
@@ -18,9 +19,39 @@ pub const MOST_DISKS_IN_GROUP: usize = 64;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OtherDisks {
     /// Those that are shared, or that it had hot-plugged when it stopped.
-    pub names: BTreeSet<String>,
+    pub disks: BTreeMap<String, OtherDisk>,
     /// Whether the group had members too. If it has none now, these disks are only a part of the guest.
     pub had_members: bool,
+}
+
+/// Such a disk as it was when the guest had it. Nobody need take it off the list, since its entry tells whether it
+/// has been given away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OtherDisk {
+    id: DiskId,
+    is_shared: bool,
+    attachment: Option<Attachment>,
+    generation: Generation,
+}
+
+impl OtherDisk {
+    /// The name and the value under which to list a disk that the guest has now.
+    pub fn of(entry: &Entry) -> (String, Self) {
+        let Entry { ref spec, attachment, generation, .. } = *entry;
+        (spec.name.clone(), Self { id: spec.id, is_shared: spec.is_shared, attachment, generation })
+    }
+
+    /// Whether `entry` is the same disk, and is still shared or has had no new attachment except by fail-overs.
+    pub fn is_kept_in(&self, entry: &Entry) -> bool {
+        // Each fail-over takes one generation, and so does any other attachment.
+        let left = |it: Attachment| entry.failed_over_from.iter().position(|host| *host == it.host);
+        let has_only_failed_over = (self.attachment.and_then(left))
+            .is_some_and(|later| entry.generation.0 == self.generation.0 + 1 + later as u64);
+        entry.spec.id == self.id
+            && (self.is_shared && entry.spec.is_shared
+                || entry.attachment == self.attachment
+                || has_only_failed_over)
+    }
 }
 
 impl Registry {
@@ -62,8 +93,8 @@ impl Registry {
         loop {
             let (old, revision) = self.read_other_disks(group).await?;
             let write = match change(&old) {
-                new if new == old || new.names.is_empty() && old.names.is_empty() => return Ok(()),
-                new if new.names.is_empty() => TxnOp::delete(&*key, None),
+                new if new == old || new.disks.is_empty() && old.disks.is_empty() => return Ok(()),
+                new if new.disks.is_empty() => TxnOp::delete(&*key, None),
                 new => TxnOp::put(&*key, encode(&new), None),
             };
             let swap = Txn::new().when([unchanged(&key, revision)]).and_then([write]);

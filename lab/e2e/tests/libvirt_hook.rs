@@ -598,9 +598,40 @@ fn a_stopped_guests_group_covers_its_hot_plugged_disk_after_a_tool_has_opened_it
 }
 
 #[test]
-fn still_open_a_stopped_guests_group_covers_a_plugged_disk_that_another_guest_got() -> Result<()> {
+fn a_stopped_guests_group_lacks_a_plugged_disk_that_was_detached_or_replaced() -> Result<()> {
+    for is_replaced in [false, true] {
+        let cluster = stopped_guest_with_plugged_disk()?;
+        cluster.run(&["disk", "detach", "plugged"])?;
+        if is_replaced {
+            cluster.run(&["disk", "remove", "plugged"])?;
+            fs::remove_file(cluster.array_path("plugged"))?;
+            cluster.create_disk("plugged", "16M")?;
+        }
+        cluster.attach("plugged", "h1")?;
+        assert_eq!(covered(&cluster)?, ["data", "root"]);
+        cluster.kill("h1")?;
+        cluster.run(&["host", "failover", "h1", "--to", "h2"])?;
+        assert_eq!(covered(&cluster)?, ["data", "root"]);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_stopped_guests_group_keeps_a_plugged_disk_that_fails_over_with_it() -> Result<()> {
     let cluster = stopped_guest_with_plugged_disk()?;
-    cluster.run(&["disk", "detach", "plugged"])?;
+    for (from, to) in [("h1", "h2"), ("h2", "h3")] {
+        cluster.kill(from)?;
+        cluster.run(&["host", "failover", from, "--to", to])?;
+        cluster.start(from)?;
+        assert_eq!(covered(&cluster)?, ["data", "plugged", "root"], "on {to}");
+    }
+    Ok(())
+}
+
+#[test]
+fn still_open_a_stopped_guests_group_covers_a_plugged_disk_that_another_guest_opens() -> Result<()>
+{
+    let cluster = stopped_guest_with_plugged_disk()?;
     let _another = qemu_with(Some("another"), &cluster.attach("plugged", "h1")?.nbd)?;
     assert_eq!(covered(&cluster)?, ["data", "plugged", "root"], "the bug is fixed");
     Ok(())

@@ -30,11 +30,12 @@ impl Operator {
             if disks.is_empty() && others.had_members {
                 return Err(Error::NoSuchGroup(group.to_owned()));
             }
-            for name in others.names {
+            for (name, listed) in others.disks {
                 // While the guest is off, the disk can go to another host, or to one guest alone.
                 let is_still_its = |it: &Entry| {
                     let hosts = hosts_of(std::slice::from_ref(it));
-                    (it.spec.is_shared || it.spec.group.is_none())
+                    listed.is_kept_in(it)
+                        && (it.spec.is_shared || it.spec.group.is_none())
                         && (homes.is_empty() || !hosts.is_disjoint(&homes))
                 };
                 disks.extend(self.find(&name).await?.map(|it| it.entry).filter(is_still_its));
