@@ -9,9 +9,10 @@
 
 use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use tandem_protocol::{SMALL_REQUEST_BYTES, Time};
+
+use crate::small_window::SmallWindow;
 
 /// In each class, a disk may always hold this much, or one request of any size, whatever its
 /// neighbours hold.
@@ -19,10 +20,6 @@ const DISK_RESERVE_BYTES: u64 = 4 << 20;
 /// Requests that wait for a slow link or the array use all of this, and cost up to twice as much in
 /// buffers. It is still 25 ms of the fastest drive.
 const HOST_LIMIT_BYTES: u64 = 128 << 20;
-/// At a round trip of 300 µs, this many are 100,000 writes a second.
-const SMALL_WINDOW_BYTES: u64 = 32 * SMALL_REQUEST_BYTES;
-/// The window grows to keep that pace over a longer round trip, until the disk is out of memory.
-const MICROSECONDS_PER_SMALL_WRITE: u64 = 10;
 /// Enough that some writes are being copied while others are being staged, and others committed.
 const LARGE_WINDOW_BYTES: u64 = 4 << 20;
 
@@ -65,12 +62,9 @@ impl Class {
         2 * self.connection_limit_bytes()
     }
 
-    fn window_bytes(self, round_trip: Duration) -> u64 {
+    fn window_bytes(self, small_writes: &SmallWindow) -> u64 {
         match self {
-            Self::SmallWrite => {
-                let on_their_way = round_trip.as_micros() as u64 / MICROSECONDS_PER_SMALL_WRITE;
-                SMALL_WINDOW_BYTES.max(on_their_way * SMALL_REQUEST_BYTES)
-            }
+            Self::SmallWrite => small_writes.get() * SMALL_REQUEST_BYTES,
             Self::LargeWrite => LARGE_WINDOW_BYTES,
             Self::SmallRead | Self::LargeRead => u64::MAX,
         }
@@ -130,7 +124,7 @@ impl HostBudget {
             window,
             orphan_writes,
             connections,
-            quickest: Quickest::default(),
+            small_writes: SmallWindow::default(),
         }))
     }
 }
@@ -143,27 +137,7 @@ struct DiskAccount {
     /// Unanswered writes whose connection has gone.
     orphan_writes: Cell<u64>,
     connections: Cell<usize>,
-    quickest: Quickest,
-}
-
-/// The least time that a disk's small writes have lately taken. A surge does not lengthen that.
-#[derive(Debug, Default)]
-struct Quickest {
-    /// In the last span that had any, or since.
-    settled: Cell<Duration>,
-    /// When the present span ends, and the least in it so far.
-    span: Cell<Option<(Time, Duration)>>,
-}
-
-impl Quickest {
-    const SPAN: Duration = Duration::from_millis(50);
-
-    fn note(&self, took: Duration, now: Time) {
-        let (end, least) = self.span.get().unwrap_or((now + Self::SPAN, took));
-        let least = least.min(took);
-        self.span.set(Some((end, least)).filter(|_| now < end));
-        self.settled.update(|settled| if now < end { settled.min(least) } else { least });
-    }
+    small_writes: SmallWindow,
 }
 
 impl DiskAccount {
@@ -237,7 +211,7 @@ impl Budget {
     pub fn is_window_open(&self, class: Class) -> bool {
         let Account { disk, are_reads_paused, .. } = &*self.0;
         !self.has_orphan_writes()
-            && disk.window.get(class) < class.window_bytes(disk.quickest.settled.get())
+            && disk.window.get(class) < class.window_bytes(&disk.small_writes)
             && (class.writes() || !are_reads_paused.get())
     }
 
@@ -313,7 +287,7 @@ impl Permit {
             let (disk, now) = (&self.account.disk, self.account.disk.host.now.get());
             disk.window.subtract(self.class, self.bytes);
             if self.class == Class::SmallWrite {
-                disk.quickest.note(now - entered, now);
+                disk.small_writes.note_answer(now - entered, now);
             }
         }
     }
@@ -333,6 +307,8 @@ impl Drop for Permit {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use tandem_protocol::MAX_REQUEST_BYTES;
 
     use super::*;

@@ -21,6 +21,7 @@ mod offer_log;
 mod party;
 mod process;
 mod qemu;
+mod small_window;
 pub mod socket_acl;
 mod store;
 mod vhost_user;
