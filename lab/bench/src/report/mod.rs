@@ -36,9 +36,8 @@ pub const US_PER_MIB: &str = "processor_time_per_mib_us";
 pub const REPAIR_RATE: &str = "repair_megabytes_per_second";
 /// The condition that says how flash was reached.
 pub const FLASH_PATH: &str = "flash_reached_by";
-/// A host has fallen behind if most requests in the last tenth of the run took this much longer than its flash.
+/// A host has fallen behind if most requests in the last tenth of the run took longer than this.
 const BEHIND_US: f64 = 10_000.0;
-const FLASH_LATENCY: &str = "flash_latency_us";
 const WORST_HOST: &str = "worst_host";
 /// With more hosts than this, only the worst gets a row.
 const MAX_HOST_ROWS: usize = 8;
@@ -93,7 +92,7 @@ impl Report {
             }
         }
         if matches!(subject, Subject::Tandem { .. }) {
-            conditions.set(FLASH_LATENCY, args.flash_latency.as_secs_f64() * 1e6);
+            conditions.set("flash_latency_us", args.flash_latency.as_secs_f64() * 1e6);
             conditions.set("flash_bytes", plan.flash_bytes());
             conditions.set("array_iops_per_host", plan.array_iops_per_host);
             if let Some(gigabits) = args.build.link {
@@ -192,8 +191,7 @@ impl Report {
         let at_end = of_each_host(record, |sample| f64::from(sample.due_seconds) >= last_tenth);
         let backlogs = at_end.iter().filter_map(|host| host.p50);
         self.figures.set("backlog_at_end_us", backlogs.clone().reduce(f64::max));
-        let most_us = BEHIND_US + self.conditions.get(FLASH_LATENCY).unwrap_or(0.0);
-        self.figures.set(BEHIND, backlogs.filter(|us| *us > most_us).count());
+        self.figures.set(BEHIND, backlogs.filter(|us| *us > BEHIND_US).count());
     }
 
     fn add_small_writes(&mut self, record: &Record) {
