@@ -14,6 +14,8 @@ use crate::{
     secs,
 };
 
+/// What a real host repairs at peak, by `tandem-lab bench mirror-loss`. No storm may claim more.
+const REAL_REPAIR_BYTES_PER_SECOND: u64 = 600_000_000;
 pub const GB: f64 = 1e9;
 pub const FLASH_BYTES: f64 = 3000.0 * GB;
 const DISK_BYTES: f64 = 300.0 * GB;
@@ -78,7 +80,8 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     let Scale { shrink, slow } = report.scale;
     // A mirror that got less would hold mostly empty segments.
     tuning.rotate_bytes = (tuning.rotate_bytes / shrink).max(2 * SEGMENT_BYTES);
-    tuning.repair_bytes_per_second /= slow;
+    tuning.repair_bytes_per_second =
+        tuning.repair_bytes_per_second.min(REAL_REPAIR_BYTES_PER_SECOND) / slow;
     tuning.scrub_bytes_per_second /= slow;
     tuning.relog_bytes_per_second /= slow;
     tuning.relog_age_limit = tuning.relog_age_limit.div_f64(report.scale.haste());
