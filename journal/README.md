@@ -55,6 +55,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 - [real-storm.md](real-storm.md): debt, a repair storm and a wave of maintenance together on real processes, and the question for 240 hosts.
 - [cheaper-writes.md](cheaper-writes.md): records made in place, the index's leaves, and what each gained.
 - [cheaper-reads.md](cheaper-reads.md): pacing bulk at the drive, large direct reads, and the shard's long steps.
+- [repair-and-bulk.md](repair-and-bulk.md): one rule for background work, help for a flooded bulk thread, and what stands in the way of the goals.
 - [overloaded-shard.md](overloaded-shard.md): the profile of a shard with no idle turn, and the work that it made for itself.
 - [cheaper-requests.md](cheaper-requests.md): the profile-guided build, and what the ring, the answer and the flash ring cost a shard.
 

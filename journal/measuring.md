@@ -133,9 +133,9 @@ and direct I/O. A loop device has one worker that does all its copying, which sl
 | `database` | Half of the writes are FUA appends of 512 B to 8 KiB to a log. The other half are pages of 8 or 16 KiB, and all come in surges. For 100 writes there are 70 reads of pages and 5 flushes. Over vhost-user, which has no FUA, an append is a write and then a flush, timed as one. |
 | `debt` | Two bulk writers a host, flat out with random 64 KiB writes, beside 19 disks that ask for half of their share of the array. |
 
-`--bulk 500` adds bulk writing to a workload. The busiest host's disks take turns of half a second, the busiest first. In its turn a
+`--bulk 500` adds bulk writing to a workload. The busiest host's quietest
 disk also writes 1 MiB blocks at 500 MB a second and 2,000 blocks of 4 KiB a second, both with random arrivals. Flash is enlarged
-to hold it all, so the dirty share at the start is under 13%. The bulk writes, and all small writes of the disk whose turn it is, are
+to hold it all, so the dirty share at the start is under 13%. The bulk writes, and all small writes of that disk, are
 reported apart, and are not in the main number.
 
 A *surge* adds ten times a disk's mean rate for 1 to 9 ms. Each disk has its own, at random.
@@ -241,6 +241,10 @@ With `--faults` it measures the goals for how long a fault may hold a guest inst
 | `mixed`, `database` | The same under those workloads. | 200 µs |
 | `two-cores`, `database-two-cores` | `mixed` and `database` on two cores. | 1.5 times the floor's on two cores |
 | `twice-peak`, `database-twice` | `mixed` and `database` at twice their rate. | 1 ms |
+| `destage` | The share of the array that destage uses under `mixed`. | 0.95 |
+| `bulk` | What one disk writes of the 2 GB a second that it offers beside `mixed`. | 1,500 MB/s |
+| `far-mirror` | What one disk writes of 6,000 writes a second, on flash that takes 10 ms. | 5,900 |
+| `repair` | What a host repairs under `mixed`. | half of an idle host's |
 | `beside-bulk` | The other disks under `mixed`, while one writes 1 MiB blocks at 2 GB a second. | 400 µs |
 | `mixed-migrating`, `database-migrating` | The disks that stay, while ten migrate. | 400 µs |
 | `repairing` | `mixed` during the repair after a mirror's death. | 400 µs |

@@ -14,14 +14,14 @@ use crate::{
     secs,
 };
 
-/// What a real host repairs at peak, by `tandem-lab bench mirror-loss`. No storm may claim more.
-const REAL_REPAIR_BYTES_PER_SECOND: u64 = 600_000_000;
 pub const GB: f64 = 1e9;
 pub const FLASH_BYTES: f64 = 3000.0 * GB;
 const DISK_BYTES: f64 = 300.0 * GB;
 /// For an average host.
 pub const PEAK_WRITES_PER_SECOND: f64 = 2e6 / 240.0;
 pub const ARRAY_OPS_PER_SECOND: f64 = 150e3 / 240.0;
+/// What a real host repairs at peak, by `tandem-lab bench mirror-loss`. No storm may claim more.
+const REAL_REPAIR_BYTES_PER_SECOND: u64 = 600_000_000;
 pub const RACKS: usize = 12;
 /// A host's cores: three shards and the bulk thread.
 const THREADS: u32 = 4;
