@@ -6,7 +6,7 @@ The list had only names, and a name counted whenever such a disk was on the grou
 
 The list now has each disk's id and attachment. A disk counts only if it has that id, and is still shared or has had no new attachment except by fail-overs. Each attachment takes a generation, and the entry names the hosts that it has failed over from, so the two counts must agree. Nothing has to clear the list, so a detach by 0.6.0 counts like any other. It costs no request.
 
-A stopped guest's hot-plugged disk now also leaves its backups after a force, a migration, or a fail-over back to a host that it had left, even if the group ends up on the same host. The next run names it as having left.
+A stopped guest's hot-plugged disk now also leaves its backups after a force, a migration, or a fail-over back to a host that it had left, even if the group ends up on the same host. The next run names it as having left. The case of the fail-over was [a bug](failover-drops-a-stopped-guests-plugged-disk.md).
 
 ## What is left
 

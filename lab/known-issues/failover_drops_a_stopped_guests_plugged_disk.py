@@ -1,9 +1,8 @@
-"""A guest stops with a hot-plugged disk. Its host fails over to h2, and h2 fails over to h1 again.
-Both of its disks are on h1, but `backup --group` exits with 0 and lacks the plugged one. One
-fail-over does the same after an aborted migration of that disk. The control goes on to h3.
+"""A guest stops with a hot-plugged disk, and its host is failed over without `--to`. That disk goes
+to another host than its group, and `backup --group` exits with 0 and lacks it. The control names
+one host for both.
 
-Cause: `OtherDisk::is_kept_in` counts generations against `failed_over_from`. A host leaves that
-list when the disk returns to it, and an aborted migration takes a generation too.
+Cause: `movable_groups` places a disk without a group by itself.
 
 Remedy: see journal/bugs/failover-drops-a-stopped-guests-plugged-disk.md.
 """
@@ -12,7 +11,6 @@ Remedy: see journal/bugs/failover-drops-a-stopped-guests-plugged-disk.md.
 import json
 import os
 import subprocess
-from itertools import pairwise
 
 from cluster import Cluster
 from common import finish, say
@@ -42,7 +40,7 @@ def covered(c: Cluster) -> list[str]:
     return sorted(json.loads(report)["disks"])
 
 
-def keeps_it(*hosts: str, aborts: bool = False) -> bool:
+def keeps_it(*options: str) -> bool:
     with Cluster(hosts=3, flash_size="64M", polling="never") as c:
         disks = ["plugged", "root"]
         for disk in disks:
@@ -52,18 +50,11 @@ def keeps_it(*hosts: str, aborts: bool = False) -> bool:
         plugged = c.run("disk", "attach", "plugged", "--host", "h1")["vhost_user"]
         hook(c, ["stopped end", "release end"], [root, plugged])
         assert covered(c) == disks
-        if aborts:
-            c.run("disk", "migrate", "plugged", "--to", "h3")
-            c.run("disk", "migrate", "plugged", "--abort")
-        for old, new in pairwise(hosts):
-            c.kill(old)
-            c.run("host", "failover", old, "--to", new)
-            c.start(old)
-        assert all(c.run("disk", "show", it)["owner"] == hosts[-1] for it in disks)
-        say(hosts, "aborted migration:", aborts, found := covered(c))
+        c.kill("h1")
+        c.run("host", "failover", "h1", *options)
+        say(options, [c.run("disk", "show", it)["owner"] for it in disks], found := covered(c))
         return "plugged" in found
 
 
-assert keeps_it("h1", "h2", "h3"), "the control failed"
-kept = [keeps_it("h1", "h2", "h1"), keeps_it("h1", "h2", aborts=True)]
-finish(not all(kept), "a fail-over has dropped a stopped guest's disk from its backups")
+assert keeps_it("--to", "h2"), "the control failed"
+finish(not keeps_it(), "a fail-over has dropped a stopped guest's disk from its backups")

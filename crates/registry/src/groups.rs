@@ -45,12 +45,29 @@ impl OtherDisk {
     pub fn is_kept_in(&self, entry: &Entry) -> bool {
         // Each fail-over takes one generation, and so does any other attachment.
         let left = |it: Attachment| entry.failed_over_from.iter().position(|host| *host == it.host);
-        let has_only_failed_over = (self.attachment.and_then(left))
-            .is_some_and(|later| entry.generation.0 == self.generation.0 + 1 + later as u64);
+        let has_only_failed_over = (self.attachment.and_then(left).zip(entry.attachment))
+            .is_some_and(|(later, now)| now.generation.0 == self.generation.0 + 1 + later as u64);
         entry.spec.id == self.id
             && (self.is_shared && entry.spec.is_shared
                 || entry.attachment == self.attachment
                 || has_only_failed_over)
+    }
+
+    /// Starts the count again from `entry`, if that is a later state of a disk that the guest still has.
+    fn renew(&mut self, entry: &Entry) {
+        if !self.is_shared && self.is_kept_in(entry) && entry.generation > self.generation {
+            (self.attachment, self.generation) = (entry.attachment, entry.generation);
+        }
+    }
+
+    /// Whether the count can miss the next fail-over of `entry`. An aborted migration has taken a generation, and a
+    /// return to an earlier host shortens `failed_over_from`.
+    fn needs_renewal(entry: &Entry) -> bool {
+        // A fail-over to a migration's destination takes no generation, and would leave one over for another guest.
+        entry.migration.is_none()
+            && entry.spec.group.is_none()
+            && (!entry.failed_over_from.is_empty()
+                || entry.attachment.is_some_and(|it| it.generation != entry.generation))
     }
 }
 
@@ -102,6 +119,32 @@ impl Registry {
                 return Ok(());
             }
         }
+    }
+
+    /// Renews the lists that have any of these disks, which are about to fail over. It does no harm if they stay.
+    pub async fn renew_other_disks(&self, leaving: &[&Entry]) -> Result<()> {
+        let leaving = Vec::from_iter(leaving.iter().filter(|it| OtherDisk::needs_renewal(it)));
+        if leaving.is_empty() {
+            return Ok(());
+        }
+        let renew = |old: &OtherDisks| {
+            let mut list = old.clone();
+            for entry in &leaving {
+                list.disks.entry(entry.spec.name.clone()).and_modify(|it| it.renew(entry));
+            }
+            list
+        };
+        let folder = self.keys().other_disks("");
+        for pair in self.read_folder(&folder, NOW).await?.0 {
+            // A damaged list fails its own group's backups, and must not stop a fail-over.
+            let group = pair.key_str().ok().and_then(|key| key.strip_prefix(&folder));
+            if let (Some(group), Ok(list)) = (group, decode(&pair))
+                && renew(&list) != list
+            {
+                self.change_other_disks(group, renew).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Stores entries that have [moved](tandem_protocol::Entry::move_with_group), if each is still at

@@ -619,13 +619,43 @@ fn a_stopped_guests_group_lacks_a_plugged_disk_that_was_detached_or_replaced() -
 #[test]
 fn a_stopped_guests_group_keeps_a_plugged_disk_that_fails_over_with_it() -> Result<()> {
     let cluster = stopped_guest_with_plugged_disk()?;
-    for (from, to) in [("h1", "h2"), ("h2", "h3")] {
-        cluster.kill(from)?;
-        cluster.run(&["host", "failover", from, "--to", to])?;
-        cluster.start(from)?;
-        assert_eq!(covered(&cluster)?, ["data", "plugged", "root"], "on {to}");
+    for (from, to) in [("h1", "h2"), ("h2", "h3"), ("h3", "h2"), ("h2", "h1")] {
+        assert_eq!(
+            covered_after_failover(&cluster, from, to)?,
+            ["data", "plugged", "root"],
+            "on {to}"
+        );
+    }
+    // No later fail-over brings back a disk that was given away.
+    cluster.run(&["disk", "detach", "plugged"])?;
+    cluster.attach("plugged", "h1")?;
+    for (from, to) in [("h1", "h2"), ("h2", "h1")] {
+        assert_eq!(covered_after_failover(&cluster, from, to)?, ["data", "root"], "on {to}");
     }
     Ok(())
+}
+
+#[test]
+fn a_stopped_guests_group_keeps_a_plugged_disk_whose_migration_is_aborted() -> Result<()> {
+    let cluster = stopped_guest_with_plugged_disk()?;
+    for (from, to) in [("h1", "h2"), ("h2", "h1")] {
+        cluster.run(&["disk", "migrate", "plugged", "--to", "h3"])?;
+        cluster.run(&["disk", "migrate", "plugged", "--abort"])?;
+        assert_eq!(covered(&cluster)?, ["data", "plugged", "root"], "on {from}");
+        assert_eq!(
+            covered_after_failover(&cluster, from, to)?,
+            ["data", "plugged", "root"],
+            "on {to}"
+        );
+    }
+    Ok(())
+}
+
+fn covered_after_failover(cluster: &Cluster, from: &str, to: &str) -> Result<Vec<String>> {
+    cluster.kill(from)?;
+    cluster.run(&["host", "failover", from, "--to", to])?;
+    cluster.start(from)?;
+    covered(cluster)
 }
 
 #[test]

@@ -205,6 +205,7 @@ impl Operator {
                     }
                 }
             }
+            self.with_retries(|| self.registry.renew_other_disks(&moving)).await?;
             if run.first_asked.is_some() {
                 self.renew_counts(dead, plan.values_mut().flatten().flatten()).await?;
             }
