@@ -59,3 +59,8 @@ In each case a write is stalled, LIO hides its session, and the socket is lost b
 4. **A proxy or a firewall closes or resets the connection.** The owner takes that for the target's close. Comparing windows then would make every change of depth under load need a vouch.
 
 With several portal groups, an address that leads now to one and now to another can still give the ending and the comparison different groups.
+
+## What a tester found
+
+A tester of arrays showed cases 3 and 4 on real LIO, twice each. In case 4 the verdict is to write although the window has changed, so comparing it there would trade the loss for a wait. That is the next thing to try.
+The tester also found two needless waits for `disk vouch`. A clean stop under load kept the record in 9 of 30 tries, since it does not wait for the array's answers. And 0.6.0 never renews a record that it finds.
