@@ -32,7 +32,7 @@ The first design, which did this only during a repair, would have added a fourth
 | the same: that median | 278, 314 | 274, 314 |
 | `mixed` on two cores, which have no bulk thread: p99 | 958, 1,134 | 681, 758 |
 
-The processors waited 0.62 s during the runs of `mixed`. We had expected a step in every idle turn to cost the main number, since the gap was there to protect it. It does not show.
+The processors waited 0.62 s during the runs of `mixed`. We had expected a step in every idle turn to cost the main number, since the gap was there to protect it. It does not show in turns, but [whole runs of `database` are worse](#database-is-worse-than-in-060).
 
 Two variants were tried in the same turns.
 
@@ -63,12 +63,28 @@ It was 32 whatever the mirror's distance. It now follows the quickest write of t
 
 That was not enough. [A round trip can be the window's own queue](bugs/window-feeds-itself.md), so the window also holds no more than the host answers in 50 ms.
 
+## Repair's goal
+
+One comparison missed it, with a p99 of 321, 561 and 643. Hosts with almost no guests took 611 to 682 in the same runs, during which the processors waited 1.35 s. With a wait of 0.12 s, `bench-goals` gave 627 MB/s against an idle 673, and a p99 of 273.
+Three single runs before those gave 371, 268 and 438.
+
+## `database` is worse than in 0.6.0
+
+| p99 | now | 0.6.0 |
+| --- | --- | --- |
+| whole runs | 478, 564, 343 | 251, 249, 340 |
+| whole runs, on another machine and in the other order | 262, 249, 299, 298, 254 | 189, 212, 219, 207, 204 |
+| in turns | 405, 562, 429 | 545, 475, 356 |
+
+We first took the difference for noise, since turns did not show it. But all eight whole runs are worse, and turns are themselves twice as slow, so they may hide it.
+The cause is not known. One suspect is a step of background work in the short pauses of a surge, which the old rule kept out. The remedy to try is to leave those pauses idle while small requests are over their share.
+`database` had not been timed since 0.6.0, so any other fix may be the cause too.
+
 ## What stands in the way
 
 | goal | result | why |
 | --- | --- | --- |
-| Repair at half its idle rate, with p99 under 400 | 451 MB/s against 453, with a p99 of 561 | Hosts with almost no guests had a p99 of 611 to 682 during the same repair, and those at `peak` 306 to 356. So it is not the guests' queue, and we did not trace it. These runs waited 1.35 s for their processors. Three earlier ones gave 371, 268 and 438. |
-| `mixed` and `database` under 200, or 1.25 times the floor | 247 and 478, beside floors of 148 and 199 | The shard is full in a surge. During the slowest 1% of writes in one traced run, it served small requests for 415 µs and small reads for 276, did background work for 0.3, and polled for 20. [No stage of a request is worth more than a few percent](overloaded-shard.md). The profile-guided build was not timed. |
+| `mixed` and `database` under 200, or 1.25 times the floor | 247 and 262, beside floors of 148 and 199 | The shard is full in a surge. During the slowest 1% of writes in one traced run, it served small requests for 415 µs and small reads for 276, did background work for 0.3, and polled for 20. [No stage of a request is worth more than a few percent](overloaded-shard.md). The profile-guided build was not timed. |
 | 1,500 MB/s of bulk | 1,399 | Three threads move it, beside 1,000 MB/s of ordinary reads and writes. A profile shows them nearly out of polling: `epoll_wait` and its system call took under 4% of each, where they take over 20% of a link thread under plain `mixed`. The stand-in for the drive was half idle. |
 | Twice the peak under 1 ms | 30 ms, and no run fell behind | The floor itself took 177 to 686 ms, so this machine cannot show the goal. |
 

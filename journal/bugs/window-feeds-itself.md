@@ -14,4 +14,4 @@ The window also holds no more than the host has answered in the last 50 ms. A fa
 
 ## Test
 
-`a_queue_that_the_window_itself_makes_holds_only_what_is_answered_in_a_span`, in `crates/frontend/src/small_window.rs`.
+`a_queue_that_the_window_itself_makes_holds_only_what_is_answered_in_a_span`, in `crates/frontend/src/small_window.rs`. The tester's resize now takes 16 s, and the neighbour waits 1.0 s.
