@@ -31,6 +31,8 @@ with contextlib.suppress(OSError, TypeError):
         r"^InitiatorName=(.*)", Path("/etc/iscsi/initiatorname.iscsi").read_text(), re.M
     )[1]
 
+NAMES = [INITIATOR, INITIATOR + ".second"]
+
 INIT = """#!/bin/busybox sh
 /bin/busybox --install -s /bin
 mkdir -p /dev /proc /sys /mnt /var/target/pr /var/target/alua
