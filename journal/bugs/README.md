@@ -554,6 +554,7 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [renewal-makes-the-next-backup-miss-changes.md](renewal-makes-the-next-backup-miss-changes.md): A renewal made a second checkpoint, and later backups lacked the writes in between.
 - [restart-forgets-a-writer-behind-a-fork.md](restart-forgets-a-writer-behind-a-fork.md): A restart forgot a writer that was behind a forking proxy, or out of sight.
 - [forked-writer-leaves-two-places.md](forked-writer-leaves-two-places.md): A forked writer left two places.
+- [shrunk-memory-passes-for-a-crash.md](shrunk-memory-passes-for-a-crash.md): A VMM that shrank its memory hung its host.
 - [window-feeds-itself.md](window-feeds-itself.md): The window of small writes fed itself.
 - [reader-shuts-an-unseen-guest-out.md](reader-shuts-an-unseen-guest-out.md): A reader shut an unseen guest out.
 - [stale-copy-behind-a-proxy-takes-the-disk.md](stale-copy-behind-a-proxy-takes-the-disk.md): A stale copy behind a proxy took the disk.

@@ -14,8 +14,8 @@ use std::{mem, ptr};
 use tandem_log::DiskId;
 use tandem_protocol::OpId;
 
-const SIGNALS: [c_int; 5] =
-    [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL, libc::SIGFPE];
+/// SIGBUS is left out, because the daemon outlives the one that a VMM causes by shrinking its memory.
+const SIGNALS: [c_int; 4] = [libc::SIGABRT, libc::SIGSEGV, libc::SIGILL, libc::SIGFPE];
 /// The handler tries the lock once a millisecond. The crashing thread itself may have it.
 const LOCK_TRIES: usize = 100;
 
