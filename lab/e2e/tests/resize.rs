@@ -492,9 +492,11 @@ fn an_entry_from_before_any_write_is_not_opened_at_its_old_size() -> Result<()> 
                 return Ok(());
             }
             // As release 0.3.0 leaves a disk that has never been written.
-            cluster.edit_entry("vm", |entry| {
-                entry.stamp = Default::default();
-                entry.log.changes += 1;
+            wait_for("its last owner to leave the entry alone", || {
+                cluster.edit_entry("vm", |entry| {
+                    entry.stamp = Default::default();
+                    entry.log.changes += 1;
+                })
             })
         })?;
         if has_first_stamp {

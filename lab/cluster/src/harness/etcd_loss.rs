@@ -45,20 +45,17 @@ impl Cluster {
         Ok(runtime.block_on(registry.find(name))?.context("there is no such disk")?.entry)
     }
 
-    /// Changes the entry of a disk that no host serves, to one that no command would make. Its last owner may still
-    /// be taking its sessions off the entry.
-    pub fn edit_entry(&self, name: &str, change: impl Fn(&mut Entry)) -> Result<()> {
+    /// Changes the entry of a disk that no host has had yet, to one that no command would make.
+    pub fn edit_entry(&self, name: &str, change: impl FnOnce(&mut Entry)) -> Result<()> {
         let config = Config::load(&self.config_path())?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(async {
             let registry = config.registry(config.credentials(Role::Admin)?);
-            loop {
-                let mut disk = registry.find(name).await?.context("there is no such disk")?;
-                change(&mut disk.entry);
-                if registry.compare_and_swap(disk.revision, &disk.entry).await?.is_ok() {
-                    return Ok(());
-                }
-            }
+            let mut disk = registry.find(name).await?.context("there is no such disk")?;
+            change(&mut disk.entry);
+            let swapped = registry.compare_and_swap(disk.revision, &disk.entry).await?;
+            ensure!(swapped.is_ok(), "the entry of {name} changed meanwhile");
+            Ok(())
         })
     }
 
