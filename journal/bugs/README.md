@@ -165,6 +165,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [foreign-flash-passes-for-a-restore.md](foreign-flash-passes-for-a-restore.md): Another cluster's flash passed for a sign that etcd was restored.
 - [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
 - [copies-of-bad-blocks-fill-the-journal.md](copies-of-bad-blocks-fill-the-journal.md): With no mirror, copies of unwritable blocks filled the journal for good.
+- [full-ledger-passes-for-full-flash.md](full-ledger-passes-for-full-flash.md): Full ledgers stopped repair, and kept disks writing through for good.
 - [full-ledgers-swamp-etcd.md](full-ledgers-swamp-etcd.md): Mirrors with full ledgers were changed round and round.
 - [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
 - [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for a LUN whose unmaps have not been tried.**
@@ -225,6 +226,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [ring-without-a-size.md](ring-without-a-size.md): A ring that had no size yet made the relay panic, and close that connection.
 - [second-preempt-locks-up-lio.md](second-preempt-locks-up-lio.md): A second PREEMPT AND ABORT locked up LIO.
 - [takeover-cut-short-never-ends-on-lio.md](takeover-cut-short-never-ends-on-lio.md): A takeover that a stall cut short never ended on LIO.
+- [removed-disks-fill-the-flash.md](removed-disks-fill-the-flash.md): After a recovery, removed disks filled the flash.
 - [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.
 - [slow-bad-sector-blocks-start.md](slow-bad-sector-blocks-start.md): A sector that was slow to fail kept a host from reading its flash.
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.

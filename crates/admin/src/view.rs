@@ -523,5 +523,9 @@ fn troubles_of(name: HostId, answer: &Result<HostStatus, CallError>) -> Vec<(Kin
         let why = it.why_unprotected()?;
         Some((Kind::DriveUnprotected, format!("{name}'s drive {}: {why}", it.name())))
     });
-    [isolated, etcd, flash.or(drive), reading, unprotected].into_iter().flatten().collect()
+    let ledger = report.is_ledger_full.then(|| {
+        let so = "so further disks may lack a standby or a mirror";
+        (Kind::LedgerFull, format!("{name}'s ledger is full or nearly so, {so}"))
+    });
+    [isolated, etcd, flash.or(drive), reading, unprotected, ledger].into_iter().flatten().collect()
 }

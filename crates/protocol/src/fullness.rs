@@ -1,4 +1,4 @@
-//! How full flash or index memory is. The levels at which behaviour changes are in `limits`.
+//! How full flash, index memory or a ledger is. The levels at which behaviour changes are in `limits`.
 
 use serde::{Deserialize, Serialize};
 
@@ -18,4 +18,15 @@ impl Fullness {
     pub fn fraction(self) -> f64 {
         f64::from(self.0.min(1000)) / 1000.0
     }
+}
+
+/// Which roles in further disks a host's ledger has room for. The disks that it has are not affected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LedgerRoom {
+    #[default]
+    Ample,
+    /// What is left is kept for disks that would have too few copies without this host.
+    Scarce,
+    /// Disks that can do without this host should leave it.
+    Exhausted,
 }

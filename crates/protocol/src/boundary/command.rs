@@ -410,6 +410,9 @@ pub struct HostReport {
     pub is_isolated: bool,
     /// Whether its flash has stopped counting as a copy.
     pub flash_failing: bool,
+    /// Whether its ledger has so little room left that it stands by for no further disk.
+    #[serde(default)]
+    pub is_ledger_full: bool,
     /// How far it trusts its flash, and why.
     pub flash_state: FlashState,
     /// The size of its flash.

@@ -37,9 +37,10 @@ impl Disk {
     pub(super) fn check_room_in_ledger(self: &Rc<Self>) -> Result<(), Refusal> {
         self.offer_to_ledger();
         let ledger = &self.node.ledger;
-        let is_refused = || ledger.is_full() && ledger.latest(self.id).is_none();
+        let is_refused = || self.is_refused_by_ledger() && ledger.lacks(self.id);
         if let Some(record) = self.known().filter(|_| is_refused()) {
             ledger.offer_own(self.node.me.host, record);
+            self.offer_to_ledger();
         }
         let is_new_here = self.attached().or(self.incoming()).is_none();
         if is_refused() && is_new_here { Err(Refusal::LedgerFull) } else { Ok(()) }
@@ -169,7 +170,7 @@ impl Disk {
             let epoch = self.refresh().await.ok()?.epoch;
             // The ledger may have refused or dropped a version that this host had read before.
             self.offer_to_ledger();
-            if self.node.ledger.is_full() && self.node.ledger.latest(self.id).is_none() {
+            if self.is_refused_by_ledger() {
                 return Some(Reply::Full);
             }
             self.record().await.ok()?;
@@ -182,6 +183,9 @@ impl Disk {
     /// The peer's half of [`Self::recorded_by_a_peer`]. What it reads may be from a registry that has been
     /// restored since the opening. A host with a role keeps the disk anyway, so it needs no room for peers.
     pub async fn record_opening(self: &Rc<Self>, owner: Identity, epoch: Epoch) -> Option<Reply> {
+        if self.is_refused_by_ledger() && self.entry().is_some_and(|it| it.log.opened == epoch) {
+            return Some(Reply::Full);
+        }
         let recorded = || {
             let record = self.node.ledger.durable(self.id).filter(|_| self.is_in_own_ledger())?;
             let Entry { log, write_set, .. } = &record.entry;

@@ -100,7 +100,7 @@ impl Store {
         let takes_records = !(self.view.is_known && self.view.writable.is_empty());
         let fullness =
             if takes_records { self.fullness(self.view.measured) } else { Fullness::FULL };
-        Health { fullness, damage, flash }
+        Health { fullness, damage, flash, ..Health::default() }
     }
 
     /// Gives `disk` a clean segment for its records from `first` on, and the position at which they must

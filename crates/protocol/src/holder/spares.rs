@@ -73,15 +73,22 @@ impl Disk {
 
 impl Node {
     fn release_segment(self: &Rc<Self>, id: SegmentId) {
-        let mut store = self.holder.store.borrow_mut();
-        store.stop_holding(id, Class::Spare);
-        if !holds(Rule::UnmapReleased) {
-            return;
+        self.holder.store.borrow_mut().stop_holding(id, Class::Spare);
+        if holds(Rule::UnmapReleased) {
+            self.spawn(Urgency::Background, self.erase_segment(id));
         }
+    }
+
+    /// Forgets a freed segment's records at once. The result makes it pass for unused at a start.
+    pub(super) fn erase_segment(
+        self: &Rc<Self>,
+        id: SegmentId,
+    ) -> impl Future<Output = ()> + use<> {
+        let mut store = self.holder.store.borrow_mut();
         store.leave_cache(id);
         store.clear(id);
         let node = self.clone();
-        self.spawn(Urgency::Background, async move {
+        async move {
             let is_blank = node.mark_unused(id).await;
             let mut store = node.holder.store.borrow_mut();
             if is_blank {
@@ -90,11 +97,19 @@ impl Node {
                 store.quarantine(id)
             }
             store.pool_is_stale = true;
-        });
+        }
     }
 }
 
 impl Store {
+    /// Whether a segment can be written, has no write under way, and is no evidence of a lost record.
+    pub(super) fn may_erase(&self, id: SegmentId) -> bool {
+        let writer = self.segments.get(id).and_then(|it| it.writer.as_ref());
+        writer.is_none_or(|it| it.is_idle())
+            && self.view.writable.has(id.drive())
+            && !self.shard.drive(id.drive()).recovery.lock().must_keep(id)
+    }
+
     fn seqs_in(&self, id: SegmentId) -> impl Iterator<Item = Range<Seq>> {
         self.segments.get(id).into_iter().flat_map(|it| &it.runs).map(|run| run.seqs.clone())
     }
@@ -109,13 +124,9 @@ impl Store {
             held.skip_while(move |it| it.0 == start).take_while(move |it| it.0 <= limit)
         };
         let may_go = |id: &SegmentId| {
-            let is_settled = self.segments.get(*id).is_some_and(|it| {
-                it.holes.is_empty() && it.writer.as_ref().is_none_or(|writer| writer.is_idle())
-            });
-            is_settled
-                && self.view.writable.has(id.drive())
+            self.segments.get(*id).is_some_and(|it| it.holes.is_empty())
                 && self.seqs_in(*id).all(|run| seqs.gaps(&run).next().is_none())
-                && !self.shard.drive(id.drive()).recovery.lock().must_keep(*id)
+                && self.may_erase(*id)
         };
         let mut runs = 0;
         let fits = |id: &SegmentId| {

@@ -147,7 +147,7 @@ pub(super) struct DiskExtents {
     pub committed: Seq,
     pub damaged: RangeSet<Seq>,
     /// Segments with records that `runs` maps to a second copy in another segment.
-    shadowed: BTreeSet<SegmentId>,
+    pub shadowed: BTreeSet<SegmentId>,
     evicted_sectors: u64,
 }
 

@@ -11,13 +11,15 @@ pub enum NoWriteBack {
     Mirrors,
     #[error("index memory is used up")]
     IndexMemory,
+    #[error("this host's ledger is full")]
+    Ledger,
     #[error("the flash here or at the mirrors is full")]
     Space,
 }
 
 impl NoWriteBack {
     pub fn is_for_space(self) -> bool {
-        matches!(self, Self::IndexMemory | Self::Space)
+        matches!(self, Self::IndexMemory | Self::Ledger | Self::Space)
     }
 }
 

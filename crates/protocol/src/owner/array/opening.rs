@@ -99,6 +99,13 @@ impl FencedVolume {
             .collect()
     }
 
+    /// Has the superblock stop naming a former member, which stays a holder until then.
+    pub fn release_witness(&self, claim: &Claim, host: HostId) {
+        if self.witnesses().named().any(|it| it.host == host) {
+            self.want_superblock_in_turn(claim.entry().log);
+        }
+    }
+
     /// Waits until the ledger of every witness has the entry as it is now, or a later one. Returns a
     /// version that they all have.
     pub async fn recorded_by_witnesses(&self, claim: &Claim) -> LogVersion {

@@ -106,7 +106,7 @@ impl WritePath<'_> {
                 Route::Through(Priority::AheadOfDestage)
             }
             // Going first would starve the destage that frees the space.
-            NoWriteBack::IndexMemory | NoWriteBack::Space => {
+            NoWriteBack::IndexMemory | NoWriteBack::Ledger | NoWriteBack::Space => {
                 Route::Through(Priority::BesideDestage)
             }
         }
@@ -144,13 +144,17 @@ impl WritePath<'_> {
         }
         match self.pressure() {
             pressure if pressure.has_room() => Ok(pressure),
+            _ if self.owner.disk().is_refused_by_ledger() => Err(NoWriteBack::Ledger),
             _ if self.node.index_fullness().has_room() => Err(NoWriteBack::Space),
             _ => Err(NoWriteBack::IndexMemory),
         }
     }
 
-    /// The fullest of the three things that a write uses up.
+    /// The fullest of the three things that a write uses up. A log that the ledger has refused is never freed.
     pub fn pressure(&self) -> Fullness {
+        if self.owner.disk().is_refused_by_ledger() {
+            return Fullness::FULL;
+        }
         let mirrors = self.state.replicas.fullness(self.node);
         self.node.own_fullness().max(mirrors).max(self.node.index_fullness())
     }
