@@ -581,8 +581,8 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [unread-drive-stops-all-repair.md](unread-drive-stops-all-repair.md): Nothing was repaired while any drive was being read.
 - [unreadable-initiator-name-is-ignored.md](unreadable-initiator-name-is-ignored.md): The daemon logged in under another name than its machine's.
 - [write-through-disk-is-never-repaired.md](write-through-disk-is-never-repaired.md): The dirty data of a disk that had been set to write-through was never repaired.
-- [dead-host-drops-a-plugged-disk-from-backups.md](dead-host-drops-a-plugged-disk-from-backups.md): After its host's death, a guest's backups lack its hot-plugged disk. It is still open.
-- [failover-drops-a-stopped-guests-plugged-disk.md](failover-drops-a-stopped-guests-plugged-disk.md): Some fail-overs drop a stopped guest's hot-plugged disk from its backups. A part is still open.
+- [dead-host-drops-a-plugged-disk-from-backups.md](dead-host-drops-a-plugged-disk-from-backups.md): After its host's death, a guest's backups lacked its hot-plugged disk. A part is still open.
+- [failover-drops-a-stopped-guests-plugged-disk.md](failover-drops-a-stopped-guests-plugged-disk.md): Some fail-overs dropped a stopped guest's hot-plugged disk from its backups.
 - [failover-picks-a-host-that-holds-back.md](failover-picks-a-host-that-holds-back.md): A fail-over chose the host that held the disk back.
 - [restore-returns-damaged-data.md](restore-returns-damaged-data.md): A restore returned damaged data with status 0.
 

@@ -1,6 +1,6 @@
 # A fail-over drops a stopped guest's hot-plugged disk from its backups
 
-A tester of backups found this in [the fix for another guest's disk](stopped-guests-backup-has-anothers-disk.md). No release had it. [A related case](#what-is-left) is still open.
+A tester of backups found this in [the fix for another guest's disk](stopped-guests-backup-has-anothers-disk.md). No release had it. The count and its renewal have since been [replaced](dead-host-drops-a-plugged-disk-from-backups.md#fix), which also closed [what they left](#what-is-left).
 
 ## How it showed
 
@@ -26,6 +26,6 @@ Two other remedies were not taken. The entry could keep the generation of the la
 
 ## What is left
 
-The tester also suspected that `host failover` without `--to` can send the disk to another host than its group. It did so in three runs of three, and the backup lacked the disk each time. `movable_groups` places a disk without a group by itself. The remedy is to place a listed disk with its group, also when a host declines that group. [`failover_drops_a_stopped_guests_plugged_disk`](../../lab/known-issues/failover_drops_a_stopped_guests_plugged_disk.py) is expected to fail.
+The tester also suspected that `host failover` without `--to` can send the disk to another host than its group. It did so in three runs of three, and the backup lacked the disk each time. `movable_groups` places a disk without a group by itself. The remedy is to place a listed disk with its group, also when a host declines that group. `a_plugged_disk_stays_with_its_group_when_its_host_dies` in `lab/e2e/tests/plugged_disks.rs` tests that.
 
 By the code, the count can still miss a fail-over in mid-migration, or one that 0.6.0 runs, since neither renews the list. A fail-over to a migration's destination takes no generation, so a renewal then would leave one over for another guest's attachment. The generation in the entry would settle both cases.

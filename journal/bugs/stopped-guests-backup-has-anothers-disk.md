@@ -10,8 +10,8 @@ A stopped guest's hot-plugged disk now also leaves its backups after a force, a 
 
 ## What is left
 
-If another guest hot-plugs the disk with no detach between, and without `disk attach --guest`, nothing in the entry changes. The first guest's backups then still copy it. The remedy is to [keep the guest with the disk](dead-host-drops-a-plugged-disk-from-backups.md#remedies-left-to-try).
+If another guest hot-plugged the disk with no detach between, and without `disk attach --guest`, nothing in the entry changed. The first guest's backups still copied it. That ended when [the disk's entry came to name its guest](dead-host-drops-a-plugged-disk-from-backups.md#fix), which replaced the count above.
 
 ## Tests
 
-`lab/e2e/tests/libvirt_hook.rs` has `a_stopped_guests_group_lacks_a_plugged_disk_that_was_detached_or_replaced` and `a_stopped_guests_group_keeps_a_plugged_disk_that_fails_over_with_it`. `still_open_a_stopped_guests_group_covers_a_plugged_disk_that_another_guest_opens` shows what is left.
+`lab/e2e/tests/libvirt_hook.rs` has `a_stopped_guests_group_lacks_a_plugged_disk_that_was_detached_or_replaced` and `a_stopped_guests_group_keeps_a_plugged_disk_that_fails_over_with_it`. `a_stopped_guests_group_lacks_a_plugged_disk_that_another_guest_opens` has the last case.

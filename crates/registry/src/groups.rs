@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
-use tandem_protocol::{Attachment, DiskSpec, Entry, Generation, Revision};
+use tandem_protocol::{DiskSpec, Entry, Revision};
 
-use crate::disks::unchanged;
+use crate::disks::{put_if_absent, unchanged};
 use crate::keys::{decode, disk_of, encode};
 use crate::scan::NOW;
 use crate::{Disk, Registry, Result};
@@ -15,72 +15,36 @@ use crate::{Disk, Registry, Result};
 /// etcd allows 128 operations in a transaction, and moving a disk takes two.
 pub const MOST_DISKS_IN_GROUP: usize = 64;
 
-/// The disks that a group's guest has besides the group's own.
+/// The shared disks that a group's guest has. Any other disk [names its guest](Entry::last_guest) itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OtherDisks {
-    /// Those that are shared, or that it had hot-plugged when it stopped.
-    pub disks: BTreeMap<String, OtherDisk>,
+    /// Their names and ids.
+    pub shared: BTreeMap<String, DiskId>,
     /// Whether the group had members too. If it has none now, these disks are only a part of the guest.
     pub had_members: bool,
-}
-
-/// Such a disk as it was when the guest had it. Nobody need take it off the list, since its entry tells whether it
-/// has been given away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct OtherDisk {
-    id: DiskId,
-    is_shared: bool,
-    attachment: Option<Attachment>,
-    generation: Generation,
-}
-
-impl OtherDisk {
-    /// The name and the value under which to list a disk that the guest has now.
-    pub fn of(entry: &Entry) -> (String, Self) {
-        let Entry { ref spec, attachment, generation, .. } = *entry;
-        (spec.name.clone(), Self { id: spec.id, is_shared: spec.is_shared, attachment, generation })
-    }
-
-    /// Whether `entry` is the same disk, and is still shared or has had no new attachment except by fail-overs.
-    pub fn is_kept_in(&self, entry: &Entry) -> bool {
-        // Each fail-over takes one generation, and so does any other attachment.
-        let left = |it: Attachment| entry.failed_over_from.iter().position(|host| *host == it.host);
-        let has_only_failed_over = (self.attachment.and_then(left).zip(entry.attachment))
-            .is_some_and(|(later, now)| now.generation.0 == self.generation.0 + 1 + later as u64);
-        entry.spec.id == self.id
-            && (self.is_shared && entry.spec.is_shared
-                || entry.attachment == self.attachment
-                || has_only_failed_over)
-    }
-
-    /// Starts the count again from `entry`, if that is a later state of a disk that the guest still has.
-    fn renew(&mut self, entry: &Entry) {
-        if !self.is_shared && self.is_kept_in(entry) && entry.generation > self.generation {
-            (self.attachment, self.generation) = (entry.attachment, entry.generation);
-        }
-    }
-
-    /// Whether the count can miss the next fail-over of `entry`. An aborted migration has taken a generation, and a
-    /// return to an earlier host shortens `failed_over_from`.
-    fn needs_renewal(entry: &Entry) -> bool {
-        // A fail-over to a migration's destination takes no generation, and would leave one over for another guest.
-        entry.migration.is_none()
-            && entry.spec.group.is_none()
-            && (!entry.failed_over_from.is_empty()
-                || entry.attachment.is_some_and(|it| it.generation != entry.generation))
-    }
 }
 
 impl Registry {
     /// The disks of a group. The cost follows their number, not the fleet's.
     pub async fn group(&self, group: &str) -> Result<Vec<Disk>> {
-        let (pairs, moment) = self.read_folder(&self.keys().group(group), NOW).await?;
+        self.listed_in(&self.keys().group(group), |it| it.spec.group.as_deref() == Some(group))
+            .await
+    }
+
+    /// The disks whose [last guest](Entry::last_guest) is this group's, whether or not they are in it.
+    pub async fn disks_of_guest(&self, group: &str) -> Result<Vec<Disk>> {
+        self.listed_in(&self.keys().guest(group), |it| it.last_guest() == Some(group)).await
+    }
+
+    /// Reads the disks that have a key in `folder`, and deletes the keys of those that no longer belong there.
+    async fn listed_in(&self, folder: &str, belongs: impl Fn(&Entry) -> bool) -> Result<Vec<Disk>> {
+        let (pairs, moment) = self.read_folder(folder, NOW).await?;
         let listed = Vec::from_iter(pairs.iter().filter_map(disk_of));
         let (mut members, mut stale) = (Vec::new(), Vec::new());
         for stored in self.get_many(&listed, moment).await?.into_iter().flatten() {
-            let forget = self.forget(self.keys().membership(group, stored.disk), &stored);
+            let forget = self.forget(format!("{folder}{}", stored.disk), &stored);
             match Disk::from_stored(stored) {
-                Some(disk) if disk.entry.spec.group.as_deref() == Some(group) => members.push(disk),
+                Some(disk) if belongs(&disk.entry) => members.push(disk),
                 _ => stale.push(forget),
             }
         }
@@ -89,7 +53,59 @@ impl Registry {
         Ok(members)
     }
 
-    /// The disks that a group's guest last had outside the group.
+    pub(crate) fn index_by_guest(&self, entry: &Entry) -> Option<TxnOp> {
+        Some(put_if_absent(self.keys().disk_of_guest(entry.last_guest()?, entry.spec.id)))
+    }
+
+    /// The attached disks outside a group that are, or may be, its guest's. A disk that was listed as shared is
+    /// among them until it has another guest or a group.
+    pub async fn disks_outside(&self, group: &str) -> Result<Vec<Entry>> {
+        let named = self.disks_of_guest(group).await?.into_iter().map(|it| it.entry);
+        let mut disks = Vec::from_iter(named.filter(|it| it.spec.group.as_deref() != Some(group)));
+        for id in self.other_disks(group).await?.shared.into_values() {
+            let is_its = |it: &Entry| match it.spec.group.as_deref() {
+                Some(own) => it.spec.is_shared && own != group,
+                None => it.spec.is_shared || it.last_guest().is_none(),
+            };
+            if disks.iter().all(|it| it.spec.id != id) {
+                disks.extend(
+                    Disk::from_stored(self.get(id).await?).map(|it| it.entry).filter(is_its),
+                );
+            }
+        }
+        disks.retain(|it| it.attachment.is_some());
+        Ok(disks)
+    }
+
+    /// Notes that a group's guest no longer has a disk, unless that has been attached anew since `found`.
+    pub async fn give_up(&self, group: &str, found: &Entry) -> Result<()> {
+        let without = |old: &OtherDisks| {
+            let mut list = old.clone();
+            list.shared.retain(|_, id| *id != found.spec.id);
+            list
+        };
+        self.change_other_disks(group, without).await?;
+        self.replace_last_guest(found, Some(group), None).await
+    }
+
+    /// Changes a disk's last guest if it is `old`, and the disk has the attachment of `found` and is not stopped.
+    pub async fn replace_last_guest(
+        &self,
+        found: &Entry,
+        old: Option<&str>,
+        new: Option<&str>,
+    ) -> Result<()> {
+        while let Some(Disk { mut entry, revision }) =
+            Disk::from_stored(self.get(found.spec.id).await?)
+            && (entry.attachment, entry.last_guest()) == (found.attachment, old)
+            && entry.why_stopped().is_none()
+            && entry.set_last_guest(new)
+            && self.compare_and_swap(revision, &entry).await?.is_err()
+        {}
+        Ok(())
+    }
+
+    /// The shared disks that a group's guest last had.
     pub async fn other_disks(&self, group: &str) -> Result<OtherDisks> {
         Ok(self.read_other_disks(group).await?.0)
     }
@@ -110,8 +126,10 @@ impl Registry {
         loop {
             let (old, revision) = self.read_other_disks(group).await?;
             let write = match change(&old) {
-                new if new == old || new.disks.is_empty() && old.disks.is_empty() => return Ok(()),
-                new if new.disks.is_empty() => TxnOp::delete(&*key, None),
+                new if new == old || new.shared.is_empty() && old.shared.is_empty() => {
+                    return Ok(());
+                }
+                new if new.shared.is_empty() => TxnOp::delete(&*key, None),
                 new => TxnOp::put(&*key, encode(&new), None),
             };
             let swap = Txn::new().when([unchanged(&key, revision)]).and_then([write]);
@@ -121,30 +139,20 @@ impl Registry {
         }
     }
 
-    /// Renews the lists that have any of these disks, which are about to fail over. It does no harm if they stay.
-    pub async fn renew_other_disks(&self, leaving: &[&Entry]) -> Result<()> {
-        let leaving = Vec::from_iter(leaving.iter().filter(|it| OtherDisk::needs_renewal(it)));
-        if leaving.is_empty() {
-            return Ok(());
-        }
-        let renew = |old: &OtherDisks| {
+    /// Adds to that list.
+    pub async fn add_shared_disks(
+        &self,
+        group: &str,
+        disks: &[Entry],
+        has_members: bool,
+    ) -> Result<()> {
+        let add = |old: &OtherDisks| {
             let mut list = old.clone();
-            for entry in &leaving {
-                list.disks.entry(entry.spec.name.clone()).and_modify(|it| it.renew(entry));
-            }
+            list.shared.extend(disks.iter().map(|it| (it.spec.name.clone(), it.spec.id)));
+            list.had_members |= has_members;
             list
         };
-        let folder = self.keys().other_disks("");
-        for pair in self.read_folder(&folder, NOW).await?.0 {
-            // A damaged list fails its own group's backups, and must not stop a fail-over.
-            let group = pair.key_str().ok().and_then(|key| key.strip_prefix(&folder));
-            if let (Some(group), Ok(list)) = (group, decode(&pair))
-                && renew(&list) != list
-            {
-                self.change_other_disks(group, renew).await?;
-            }
-        }
-        Ok(())
+        self.change_other_disks(group, add).await
     }
 
     /// Stores entries that have [moved](tandem_protocol::Entry::move_with_group), if each is still at

@@ -83,6 +83,7 @@ impl Registry {
             false => vec![TxnOp::put(key, encode(entry), None)],
         };
         writes.extend(self.index(&entry.spec));
+        writes.extend(self.index_by_guest(entry));
         match gives_up {
             None => writes.extend(self.take_unique_keys(&entry.spec)),
             Some(spec) => {

@@ -35,6 +35,7 @@ impl Registry {
         let mut writes = self.add_roles(entry.spec.id, entry.hosts().collect());
         // Only commands change what a disk is looked up by.
         writes.extend(self.index(&entry.spec));
+        writes.extend(self.index_by_guest(entry));
         let swap = self.swap(expected, entry, writes);
         self.send(None, entry.era, vec![(entry.spec.id, swap)]).await?.remove(0)
     }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use tandem_frontend::Frontends;
 use tandem_log::DiskId;
 use tandem_protocol::{
-    Event, Export, Generation, GuestError, GuestId, GuestRequest, ReadData, Time,
+    Clients, Event, Export, Generation, GuestError, GuestId, GuestRequest, ReadData, Time,
 };
+use tokio::sync::watch;
 
 use crate::latency::Stopwatch;
 use crate::trace::{Summary, TraceId, Tracer};
@@ -16,6 +17,9 @@ use crate::{Latencies, clock};
 const EXPORT_RETRY: Duration = Duration::from_secs(1);
 /// How often one disk's socket files are looked for.
 const PATROL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// The disks whose clients have changed, for [`crate::Handle::disks_with_new_clients`].
+pub type NewClients = watch::Sender<BTreeMap<DiskId, Generation>>;
 
 pub struct Guests {
     pub frontends: Frontends,
@@ -26,10 +30,12 @@ pub struct Guests {
     /// when to try again and what went wrong.
     unexported: BTreeMap<(DiskId, bool), (Export, Time, String)>,
     next_patrol: Time,
+    new_clients: NewClients,
+    last_counts: BTreeMap<DiskId, Clients>,
 }
 
 impl Guests {
-    pub fn new(frontends: Frontends) -> Self {
+    pub fn new(frontends: Frontends, new_clients: NewClients) -> Self {
         let (tracer, stopwatch) = (Tracer::default(), Stopwatch::new());
         Self {
             frontends,
@@ -38,6 +44,8 @@ impl Guests {
             requests: Vec::new(),
             unexported: BTreeMap::new(),
             next_patrol: Time::default(),
+            new_clients,
+            last_counts: BTreeMap::new(),
         }
     }
 
@@ -72,6 +80,8 @@ impl Guests {
 
     pub fn withdraw(&mut self, disk: DiskId) {
         self.stopwatch.remove_disk(disk);
+        self.last_counts.remove(&disk);
+        self.new_clients.send_if_modified(|it| it.insert(disk, Generation::NONE).is_none());
         self.unexported.remove(&(disk, false));
         self.frontends.withdraw(disk);
     }
@@ -102,6 +112,7 @@ impl Guests {
             self.stopwatch.count_stopped();
         }
         while let Some(clients) = self.frontends.next_client_count() {
+            self.tell_of(clients);
             take(clock::now(), Event::Clients(clients));
         }
         while let Some(export) = self.frontends.next_unrecorded() {
@@ -123,6 +134,15 @@ impl Guests {
             take(clock::now(), Event::Abandoned { disk, requests });
         }
         busy
+    }
+
+    /// Each long write brings a count too, which must not wake another thread.
+    fn tell_of(&mut self, clients: Clients) {
+        let Clients { disk, generation, oldest_long_write, .. } = clients;
+        let before = self.last_counts.insert(disk, clients);
+        if before.is_none_or(|it| it == clients || Clients { oldest_long_write, ..it } != clients) {
+            self.new_clients.send_if_modified(|it| it.insert(disk, generation).is_none());
+        }
     }
 
     fn pass_on_requests(&mut self, looked: Time, mut take: impl FnMut(Time, Event)) {

@@ -1,5 +1,6 @@
 //! How other threads reach the shards.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
@@ -18,6 +19,7 @@ use crate::doorbell::Doorbell;
 use crate::errands::Errands;
 use crate::event_loop::WAKE;
 use crate::flash::device::Drive;
+use crate::guests::NewClients;
 use crate::peers::Addresses;
 use crate::trace::{Summary, TraceId};
 use crate::{Latencies, doorbell};
@@ -96,6 +98,7 @@ pub struct Handle {
     addresses: watch::Sender<Addresses>,
     commands: Arc<AtomicU64>,
     traces: Arc<Semaphore>,
+    pub(crate) new_clients: NewClients,
 }
 
 impl Handle {
@@ -106,7 +109,14 @@ impl Handle {
     ) -> Self {
         let traces = Arc::new(Semaphore::new(MOST_TRACES));
         let (shards, carriers) = (shards.into(), carriers.into());
-        Self { shards, carriers, addresses, commands: Arc::default(), traces }
+        Self {
+            shards,
+            carriers,
+            addresses,
+            commands: Arc::default(),
+            traces,
+            new_clients: Default::default(),
+        }
     }
 
     fn threads(&self) -> impl Iterator<Item = &doorbell::Sender<ControlMessage>> {
@@ -220,6 +230,12 @@ impl Handle {
         generation: Generation,
     ) -> Result<Vec<Option<Qemu>>, Stopped> {
         self.ask_about(disk, |reply| ControlMessage::GuestsOf(disk, generation, reply)).await
+    }
+
+    /// Waits for the disks whose clients have changed since the last call, and gives each one's attachment or intent.
+    pub async fn disks_with_new_clients(&self) -> BTreeMap<DiskId, Generation> {
+        drop(self.new_clients.subscribe().wait_for(|it| !it.is_empty()).await);
+        self.new_clients.send_replace(BTreeMap::new())
     }
 
     /// Whether the disk has no guest that can migrate, or only one that has been seen to leave.

@@ -405,7 +405,7 @@ impl Common {
             alarm: Alarm::new(poll.registry(), WAKE)?,
             flash,
             links,
-            guests: Guests::new(frontends),
+            guests: Guests::new(frontends, self.services.shards.new_clients.clone()),
             control: ControlChannel::new(index, messages, self.services.clone()),
             bulk: self.bulk.clone(),
             poll,

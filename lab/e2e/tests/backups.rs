@@ -791,18 +791,6 @@ fn a_groups_backup_lacks_a_once_plugged_disk_after_a_failover_to_its_new_host() 
     })
 }
 
-#[test]
-fn still_open_a_groups_backup_lacks_its_plugged_disk_after_its_hosts_death() -> Result<()> {
-    let (cluster, qemu) = guest_with_plugged_disk()?;
-    cluster.kill("h1")?;
-    drop(qemu);
-    cluster.run(&["host", "failover", "h1", "--to", "h2"])?;
-    let report = back_up(&cluster, &["--group", "guest"])?;
-    assert!(report["root"].is_object(), "{report}");
-    assert!(report["plugged"].is_null(), "the bug is fixed");
-    Ok(())
-}
-
 /// `backup --verify`, on a machine without a config.
 fn verify(image: &Path) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_e2e-tandem"));

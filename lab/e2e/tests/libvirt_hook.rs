@@ -10,7 +10,7 @@ use std::process::{Command, Stdio};
 
 use anyhow::Result;
 use serde_json::{Value, json};
-use tandem_cluster::harness::{Cluster, TIMEOUT};
+use tandem_cluster::harness::{Cluster, TIMEOUT, wait_for};
 use tandem_guest::Client;
 
 use crate::idle_qemu::qemu_with;
@@ -659,11 +659,24 @@ fn covered_after_failover(cluster: &Cluster, from: &str, to: &str) -> Result<Vec
 }
 
 #[test]
-fn still_open_a_stopped_guests_group_covers_a_plugged_disk_that_another_guest_opens() -> Result<()>
-{
+fn a_stopped_guests_group_lacks_a_plugged_disk_that_another_guest_opens() -> Result<()> {
     let cluster = stopped_guest_with_plugged_disk()?;
-    let _another = qemu_with(Some("another"), &cluster.attach("plugged", "h1")?.nbd)?;
-    assert_eq!(covered(&cluster)?, ["data", "plugged", "root"], "the bug is fixed");
+    let another = qemu_with(Some("another"), &cluster.attach("plugged", "h1")?.nbd)?;
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    wait_for("etcd to hear of that", || {
+        anyhow::ensure!(cluster.entry("plugged")?.last_guest() == Some("another"));
+        Ok(())
+    })?;
+    drop(another);
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    Ok(())
+}
+
+#[test]
+fn a_guests_group_lacks_a_plugged_disk_once_it_has_booted_without_that() -> Result<()> {
+    let cluster = stopped_guest_with_plugged_disk()?;
+    assert!(hook(&cluster, "h2", &BOOT)?);
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
     Ok(())
 }
 

@@ -18,6 +18,7 @@ mod metrics;
 mod openapi;
 mod operation_table;
 mod operations;
+mod plugged;
 mod problem;
 mod recent_forces;
 mod reports;

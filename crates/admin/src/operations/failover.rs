@@ -180,7 +180,8 @@ impl Operator {
                     continue;
                 }
                 let alive = self.live_destinations(&groups, dead, &heirs, &fleet, force).await?;
-                let hosts = choose_hosts(&groups, &heirs, &alive, &run.unbound, to);
+                let leaders = self.leaders_of(&groups).await;
+                let hosts = choose_hosts(&groups, &leaders, &heirs, &alive, &run.unbound, to);
                 for (group, host) in groups.iter().zip(hosts) {
                     let mut group = group.clone();
                     if group.iter().any(|it| going_to(it) == Some(host)) {
@@ -205,7 +206,6 @@ impl Operator {
                     }
                 }
             }
-            self.with_retries(|| self.registry.renew_other_disks(&moving)).await?;
             if run.first_asked.is_some() {
                 self.renew_counts(dead, plan.values_mut().flatten().flatten()).await?;
             }
@@ -315,6 +315,28 @@ impl Operator {
         };
         let alive = try_join_all(BTreeSet::from_iter(hosts).into_iter().map(if_alive)).await?;
         Ok(alive.into_iter().flatten().collect())
+    }
+
+    /// For each of `groups`, the place among them of the one that it should follow, which for most is its own. A
+    /// disk that a guest has outside its group goes to the same host, but in a swap of its own: the guest may be
+    /// able to boot without it.
+    async fn leaders_of(&self, groups: &[Vec<&Entry>]) -> Vec<usize> {
+        let named =
+            groups.iter().zip(0..).filter_map(|(it, at)| Some((it[0].spec.group.as_deref()?, at)));
+        let named = BTreeMap::from_iter(named);
+        let has_shared = groups.iter().any(|it| it[0].spec.is_shared && it[0].spec.group.is_none());
+        // A damaged list fails its own group's backups, and must not stop a fail-over.
+        let list = async |(group, at): (&&str, &usize)| {
+            let listed = self.registry.other_disks(group).await.unwrap_or_default();
+            Vec::from_iter(listed.shared.into_values().map(|disk| (disk, *at)))
+        };
+        let lists = join_all(Vec::from_iter(named.iter().filter(|_| has_shared).map(list))).await;
+        let sharers = BTreeMap::from_iter(lists.into_iter().flatten());
+        let leader = |it: &Entry| match it.spec.group {
+            Some(_) => None,
+            None => sharers.get(&it.spec.id).or_else(|| named.get(it.last_guest()?)).copied(),
+        };
+        groups.iter().zip(0..).map(|(it, at)| leader(it[0]).unwrap_or(at)).collect()
     }
 
     /// The disks of those groups that their destination has declined, if it says that no guest of theirs is there.
@@ -439,6 +461,7 @@ impl Operator {
 /// running at its destination, so that comes before `to`.
 fn choose_hosts(
     groups: &[Vec<&Entry>],
+    leaders: &[usize],
     heirs: &Witnesses,
     live_destinations: &BTreeSet<HostId>,
     unbound: &BTreeSet<String>,
@@ -478,6 +501,16 @@ fn choose_hosts(
         Orphan { disk, count, log_bytes, held_bytes, bound_for, held_back_by }
     };
     let candidates = Vec::from_iter(heirs.iter().map(candidate));
-    let places = place(&Vec::from_iter(groups.iter().map(orphan)), &candidates);
-    groups.iter().map(|group| bound_for(group).unwrap_or(places[&group[0].spec.id])).collect()
+    // Each is placed with its leader, unless a migration binds it, or binds that to a host where it would wait.
+    let lead = |(group, leader): (&Vec<&Entry>, &usize)| {
+        let heir = bound_for(&groups[*leader]).and_then(|it| heirs.get(&it));
+        let would_wait = heir.is_some_and(|it| it.held_back.contains(&group[0].spec.id));
+        if would_wait || bound_for(group).is_some() { group[0] } else { groups[*leader][0] }.spec.id
+    };
+    let leads = Vec::from_iter(groups.iter().zip(leaders).map(lead));
+    let mut parties = BTreeMap::<_, Vec<_>>::new();
+    groups.iter().zip(&leads).for_each(|(it, lead)| parties.entry(*lead).or_default().extend(it));
+    let orphans = parties.iter().map(|(lead, it)| Orphan { disk: *lead, ..orphan(it) });
+    let places = place(&Vec::from_iter(orphans), &candidates);
+    leads.iter().map(|lead| bound_for(&parties[lead]).unwrap_or(places[lead])).collect()
 }

@@ -10,7 +10,8 @@ use tandem_registry::Disk;
 use tokio::time::{sleep, timeout};
 
 use super::attachment::ask_the_owner;
-use super::{CheckpointTerms, Operator, POLL};
+use super::guests_disks::attached_to;
+use super::{CheckpointTerms, Guests, Operator, POLL, group_of_qemu};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb, new_caller};
 use crate::error::Result;
@@ -23,44 +24,86 @@ impl Operator {
     /// there is none.
     pub async fn names_in_group(&self, group: &str) -> Result<BTreeSet<String>> {
         loop {
-            let mut disks = self.group(group).await?;
-            let homes = hosts_of(&disks);
-            let others = self.with_retries(|| self.registry.other_disks(group)).await?;
-            // The guest has another name now, or is gone.
-            if disks.is_empty() && others.had_members {
-                return Err(Error::NoSuchGroup(group.to_owned()));
-            }
-            for (name, listed) in others.disks {
-                // While the guest is off, the disk can go to another host, or to one guest alone.
-                let is_still_its = |it: &Entry| {
-                    let hosts = hosts_of(std::slice::from_ref(it));
-                    listed.is_kept_in(it)
-                        && (it.spec.is_shared || it.spec.group.is_none())
-                        && (homes.is_empty() || !hosts.is_disjoint(&homes))
-                };
-                disks.extend(self.find(&name).await?.map(|it| it.entry).filter(is_still_its));
-            }
-            if disks.is_empty() {
-                return Err(Error::NoSuchGroup(group.to_owned()));
-            }
-            // No hook hears of a hot-plugged disk.
-            let attached = disks.iter().filter_map(|it| Some(it.attachment?.host));
-            let mut clients = Vec::new();
-            for host in BTreeSet::from_iter(attached) {
-                clients.push(self.client(host).await?);
-            }
-            let asking =
-                try_join_all(Vec::from_iter(clients.iter().map(|it| it.disks_of_guest(group))));
-            match timeout(GUESTS_DISKS_LIMIT, asking).await {
-                Ok(Ok(open)) => {
-                    let open = open.into_iter().flatten().flatten();
-                    return Ok(disks.into_iter().map(|it| it.spec.name).chain(open).collect());
+            let members = self.group(group).await?;
+            let others = self.with_retries(|| self.registry.disks_outside(group)).await?;
+            if members.is_empty() {
+                // The guest may have another name now, or be gone.
+                let listed = self.with_retries(|| self.registry.other_disks(group)).await?;
+                if listed.had_members || !others.iter().any(|it| it.spec.is_shared) {
+                    return Err(Error::NoSuchGroup(group.to_owned()));
                 }
-                Ok(Err(error)) => self.note(error),
+            }
+            check_one_guest(group, &members)?;
+            match timeout(GUESTS_DISKS_LIMIT, self.names_with_guest(group, &members, &others)).await
+            {
+                Ok(Ok(Some(names))) => return Ok(names),
+                Ok(Ok(None)) => {}
+                Ok(Err(error)) => return Err(error),
                 Err(_) => self.note("the guest's host has not said which disks the guest has"),
             }
             sleep(POLL).await;
         }
+    }
+
+    /// A guest that runs has the disks that it has open. One that does not has those of `others` that no other guest
+    /// has opened. Returns `None` if a host cannot tell yet.
+    async fn names_with_guest(
+        &self,
+        group: &str,
+        members: &[Entry],
+        others: &[Entry],
+    ) -> Result<Option<BTreeSet<String>>> {
+        let homes = hosts_of(if members.is_empty() { others } else { members });
+        let is_at_home = |it: &Entry| !hosts_of(std::slice::from_ref(it)).is_disjoint(&homes);
+        let near = members.iter().chain(others.iter().filter(|it| is_at_home(it)));
+        let mut names = BTreeSet::new();
+        for host in BTreeSet::from_iter(near.filter_map(attached_to)) {
+            match self.client(host).await?.disks_of_guest(group).await {
+                Ok(open) => names.extend(open.into_iter().flatten()),
+                Err(error) => {
+                    self.note(error);
+                    return Ok(None);
+                }
+            }
+        }
+        let is_running = members.iter().any(|it| names.contains(&it.spec.name));
+        for entry @ Entry { spec, .. } in others {
+            let host = attached_to(entry).expect("only attached disks count");
+            // A guest may reach a shared disk through a proxy.
+            if spec.is_shared && is_at_home(entry) {
+                names.insert(spec.name.clone());
+            }
+            if is_running || names.contains(&spec.name) {
+                continue;
+            }
+            let users = match self.guests_at(host, &spec.name).await? {
+                Guests::Named(users) => {
+                    Vec::from_iter(users.iter().filter_map(|it| group_of_qemu(it)))
+                }
+                Guests::Unknown => Vec::new(),
+            };
+            let is_open = users.iter().any(|it| it == group);
+            if !is_open && !users.is_empty() && !spec.is_shared {
+                continue;
+            }
+            let name = &spec.name;
+            let why = if !is_at_home(entry) {
+                format!(
+                    "the guest last had {name}, which is on {host}, apart from its other disks: bring them to one host"
+                )
+            } else if !is_open && (entry.last_guest().is_none() || entry.is_last_guest_in_doubt()) {
+                format!(
+                    "it is not known whether {name} is still the guest's: if it is, run `tandem disk set {name} --group {group}`"
+                )
+            } else {
+                names.insert(name.clone());
+                continue;
+            };
+            return Err(Error::NoCommonInstant(format!(
+                "{why}. If the guest is done with that disk, detach it, or name the disks in place of the group"
+            )));
+        }
+        Ok(Some(members.iter().map(|it| it.spec.name.clone()).chain(names).collect()))
     }
 
     /// [`Self::checkpoint`] for several disks, whose images are of one instant. The URIs are in their order.
@@ -168,6 +211,18 @@ impl Operator {
         };
         Ok(self.route(name, route, ask).await?.expect("only a host's answer ends it"))
     }
+}
+
+/// A disk stays in its group when it is passed on. A group that has no guest's name shows nothing.
+fn check_one_guest(group: &str, members: &[Entry]) -> Result<()> {
+    let own = members.iter().filter(|it| !it.spec.is_shared);
+    let mut guests = own.filter_map(|it| Some((&it.spec.name, it.last_guest()?)));
+    let is_named = guests.clone().any(|(_, guest)| guest == group);
+    guests.find(|(_, guest)| is_named && *guest != group).map_or(Ok(()), |(name, guest)| {
+        Err(Error::NoCommonInstant(format!(
+            "{name} is in the group {group}, but {guest} was the last guest to open it: say whose it is with `tandem disk set {name} --group GUEST`"
+        )))
+    })
 }
 
 /// The hosts that these disks are attached to, or are migrating to.

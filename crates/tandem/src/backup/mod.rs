@@ -174,9 +174,9 @@ impl Backup {
                 // Even a first run names an earlier job, so that the disk keeps its map for the next.
                 let since = last.unwrap_or(run.job);
                 let exports = self.checkpoints.make(&disks, run.job, since).await?;
-                // That can wait for hours, and the guest may have been given a disk meanwhile.
+                // That can wait for hours, and the guest may have gained or lost a disk meanwhile.
                 let now = self.disks().await?;
-                if now.is_subset(&disks) {
+                if now == disks {
                     let images = self.back_up(run, since, bases, exports).await?;
                     return Ok(Report { disks: images, left_out: &last_disks - &disks });
                 }
