@@ -88,13 +88,11 @@ fn so_does_one_that_is_shared() -> Result<()> {
     let (cluster, mut qemu) = running_guest()?;
     cluster.run(&["disk", "set", "vol", "--shared"])?;
     plug(&mut qemu, &cluster.attach("vol", "h1")?.nbd)?;
-    drop(qemu);
     wait_for("the disk to be listed", || {
-        ensure!(covered(&cluster)? == BOTH);
+        ensure!(cluster.shared_disks_of("alice")? == ["vol"]);
         Ok(())
     })?;
-    cluster.kill("h1")?;
-    cluster.run(&["host", "failover", "h1"])?;
+    fail_over(&cluster, qemu)?;
     assert_eq!(covered(&cluster)?, BOTH);
     Ok(())
 }
