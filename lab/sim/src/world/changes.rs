@@ -70,9 +70,9 @@ impl World {
     }
 
     /// From when an epoch has opened with a larger size, that much of the volume is the guest's.
-    pub(super) fn note_sizes(&mut self) {
-        for (disk, volume) in &mut self.array.volumes {
-            volume.disk_sectors = self.promises.history(*disk).sectors();
+    pub(super) fn note_size(&mut self, disk: DiskId) {
+        if let Some(volume) = self.array.volumes.get_mut(&disk) {
+            volume.disk_sectors = self.promises.history(disk).sectors();
             if let Some(sectors) = volume.shorter_journals.get(&volume.disk_sectors) {
                 volume.journal_sectors = *sectors;
             }

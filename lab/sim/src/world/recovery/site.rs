@@ -238,6 +238,7 @@ impl World {
         }
         debug!("registry: recovery sets {} {:?}", describe(entry), entry.stopped);
         self.promises.entry_changed(entry, entry);
+        self.note_size(disk);
         if let Some(bound) = self.array.epochs_repeat_below.get_mut(&disk)
             && entry.stopped.is_none()
         {
