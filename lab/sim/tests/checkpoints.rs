@@ -117,6 +117,33 @@ fn a_checkpoint_breaks_before_its_guest_is_slowed_and_says_so_until_it_is_releas
 }
 
 #[test]
+fn a_disk_in_debt_keeps_a_checkpoint_for_as_long_as_older_log_is_destaged() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.speeds.array_ops_per_second = 50;
+    layout.disks[0].spec.size_bytes = 256 << 20;
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.set_workload(Some(Box::new(Steady(ms(2)))));
+    world.boot_vm(OWNER, DISK);
+    assert!(
+        world.run_until(TIMEOUT, |world| Ok(world.state(DISK)? == Some(DiskState::Throttled)))?
+    );
+    world.require(OWNER, checkpoint(false))?;
+    let position = world.entry(DISK).checkpoint.expect("it was made").position;
+    let older_log = |world: &World| position.0.saturating_sub(world.entry(DISK).watermark.0);
+    let at_first = older_log(&world);
+    let backup = world.connect_to_checkpoint(OWNER, DISK).expect("it is exported");
+    let read = world.ask(backup, Ask::Read(0..2048));
+    assert!(world.succeeds(read, TIMEOUT)?);
+
+    assert!(world.run_until(TIMEOUT, |world| Ok(breakage(world).is_some()))?);
+    assert!(older_log(&world) < at_first / 5, "{} of {at_first}", older_log(&world));
+    let host = world.report(OWNER)?.expect("it runs");
+    assert!(host.held_bytes * 100 / host.flash_bytes <= 85 && host.counters.write_throughs == 0);
+    Ok(())
+}
+
+#[test]
 fn it_delays_no_write_of_a_guest_that_is_ten_times_faster_than_the_array() -> Verdict {
     let mut layout = Layout::plain(3);
     layout.speeds.array_ops_per_second = 100;

@@ -21,6 +21,7 @@ use tandem_log::{Sector, Seq};
 use super::fetch::{Part, parts_in};
 use super::written::Prepared;
 use super::{Owner, OwnerIndex, Phase};
+use crate::fullness::Fullness;
 use crate::node::Node;
 use crate::rules::{Rule, holds};
 use crate::share::MissDemand;
@@ -289,8 +290,15 @@ impl Owner {
         }
     }
 
+    /// Whether a checkpoint would keep the guest from space. In debt it does not for as long as sweeps have
+    /// older log to free, which may be hours.
     fn is_short_of_space(&self) -> bool {
-        self.write_path().usage().is_nearly_slowed() || self.volume.journal().is_filling()
+        let sweeps = self.destager.sweep_conditions(self);
+        let frees_older_log = sweeps.backlog_sectors > sweeps.short_sweep_sectors()
+            // An image has an index of its own, and its unwritable blocks cannot be logged again.
+            && self.node().index_fullness() < Fullness::NEARLY_SLOW
+            && !self.destager.has_failed_writes();
+        sweeps.journal_is_filling || (sweeps.usage.is_nearly_slowed() && !frees_older_log)
     }
 
     fn threat_to(&self, image: &Image) -> Option<Breakage> {
