@@ -62,6 +62,7 @@ the code as it was when the decision was made. [docs/architecture.md](../docs/ar
 ## Destage, repair and recovery
 
 - [spare-copies.md](spare-copies.md): how spare copies are freed, and why the storm of 48 hosts filled a ledger.
+- [marks-of-space.md](marks-of-space.md): how full a holder lets each kind of record make it, and what maintenance in debt costs.
 - [one-fault.md](one-fault.md): how four ordinary faults held innocent guests, and what each costs now.
 - [aim-and-relog.md](aim-and-relog.md): aiming writes, compacting and logging data again, and what each gains.
 - [hold.md](hold.md): how long dirty data waits for overwrites, against how much is at risk.

@@ -67,6 +67,7 @@ At the peak's rate, 965 MB had two copies again 3.2 s after the death, which is 
 Eight survivors were up to 68% full when three of them were evacuated, so the other five had no room for it. Repair stopped neither at 90% nor at its own
 mark of 95%: one host went from 79% to 100% in under two seconds. Every disk of the full hosts then wrote through, and a third of the offered writes were done. What the arrays took in fell from 1.1 MB a second for a host to
 0.38, and to 0.23 with the later build. In the first run that host was still 97% full twenty seconds later, and the evacuations were given up after a minute.
+[marks-of-space.md](marks-of-space.md) has what became of this.
 
 ## Thirty hosts on one machine
 

@@ -27,7 +27,7 @@ So most of it is the scale. An opening costs as many array operations as at full
 The peaks come when a host is cut off in a fleet that is 90% full: all of its partners gain six or seven points within a second. We suspected the new [turns at etcd](turns-at-etcd.md) of the later build's higher peaks, but with
 pressing progress sent at once the peak was 97.4%, against 97.2%. The cause of that rise was not found. At the finer scale the two builds are within a point of each other.
 
-One thing is not explained. At the finer scale, dirty data stays near 385 GB a host through maintenance, and falls to 200 GB without it. Sweeps that begin again at each migration may be the cause.
+One thing is not explained. At the finer scale, dirty data stays near 385 GB a host through maintenance, and falls to 200 GB without it. [marks-of-space.md](marks-of-space.md) traces that, and has the figures of later builds.
 
 On 48 hosts the storm now goes round, with every promise held. Its fullest host reached 95% on the earlier build, and 100% on the later. `make release-storm` plays that, and holds the finer run below 80%.
 

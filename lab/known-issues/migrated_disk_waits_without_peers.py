@@ -8,7 +8,7 @@ risk.
 
 Cause: Only the owner destages, and a caretaker steps in only for a host that is silent towards etcd
 too (crates/protocol/src/disk/caretaker.rs). `repair_bytes_per_second` is low here to stand in for a
-log that takes minutes to copy. A destination whose flash is 55% full never copies it
+log that takes minutes to copy. A destination whose flash is 84% full waits for room first
 (`Owner::away`).
 
 Remedy: List it under "A disk can wait". To end it, let an owner that cannot reach its log hand the

@@ -84,6 +84,7 @@ fn section<T: Documented + DocumentedFields>(prefix: &str, example: &impl Serial
         let name = format!("{prefix}.{field}");
         let default = match values.get(&name) {
             Some(table) if table.starts_with('{') => return None,
+            _ if name == "tuning.longest_pause" => return None,
             _ if required.contains(field) => "required".into(),
             Some(value) => format!("`{value}`{}", as_a_size(field, value).unwrap_or_default()),
             None => "unset".into(),

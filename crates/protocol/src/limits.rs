@@ -344,9 +344,13 @@ impl Fullness {
     pub const NEARLY_SLOW: Self = Self(700);
     /// From here disks over their fair share are slowed.
     pub const SLOW: Self = Self(800);
-    /// From here no new write is taken. The rest is for writes in flight, and for repair.
+    /// From here a holder takes no copies of records that have enough, as in an evacuation or after a migration.
+    pub const MOVE: Self = Self(840);
+    /// From here owners log no new write.
     pub const STOP: Self = Self(900);
-    /// From here repair looks elsewhere. The rest is for a takeover's tail.
+    /// From here a mirror refuses the data of writes that were in flight, and keeps the rest for repair.
+    pub const REFUSE: Self = Self(920);
+    /// From here a holder refuses repair. The rest is for a takeover's tail.
     pub const REPAIR: Self = Self(950);
     pub const FULL: Self = Self(1000);
 }
@@ -361,7 +365,10 @@ pub const WORTH_REPLACING: Fullness = Fullness(800);
 const _: () = {
     let [short, slow, stop] = [Fullness::SHORT.0, Fullness::SLOW.0, Fullness::STOP.0];
     let [repair, full] = [Fullness::REPAIR.0, Fullness::FULL.0];
-    assert!(short < slow && slow < stop && stop < repair && repair < full);
+    assert!(short < slow && slow < stop && repair < full);
+    assert!(stop < Fullness::REFUSE.0 && Fullness::REFUSE.0 < repair);
+    assert!(slow < Fullness::MOVE.0, "heavy disks must be slowed to make room for an evacuation");
+    assert!(Fullness::MOVE.0 < ROOM_ENDS.0, "an evacuation must take no disk's fair share");
     assert!(
         ROOM_ENDS.0 - slow == stop - ROOM_ENDS.0,
         "the throttle's allowances must reach zero exactly where write-back stops"

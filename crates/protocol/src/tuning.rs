@@ -89,6 +89,10 @@ pub struct Tuning {
     /// Whether the metrics give each disk's requests, bytes and latency. That is 51 series a disk, so turn it
     /// off if a dense host's scrapes are too large.
     pub disk_traffic_metrics: bool,
+    /// The longest that a disk which is being slowed waits between two writes. It is no setting: only a
+    /// simulation that divides all rates changes it.
+    #[serde(skip)]
+    pub longest_pause: Duration,
 }
 
 impl Default for Tuning {
@@ -116,6 +120,8 @@ impl Default for Tuning {
             slow_link: Duration::from_millis(2),
             slow_array: Duration::from_millis(20),
             disk_traffic_metrics: true,
+            // So that no second passes without progress.
+            longest_pause: Duration::from_millis(400),
         }
     }
 }

@@ -38,7 +38,9 @@ fn a_burst_drains_with_few_more_operations_than_it_must() {
 
 #[test]
 fn rolling_maintenance_with_stale_owners_leaves_nothing_underprotected() {
-    assert_eq!(misses("--storm maintenance --hosts 6"), [""; 0]);
+    // A host that is cut off adds a fifth to each of the others, which may take the room for repair.
+    let (misses, fullest) = play("--storm maintenance --hosts 6", "fullest host, %");
+    assert!(misses.is_empty() && fullest.is_some_and(|it| it < 96.0), "{misses:?} {fullest:?}");
 }
 
 /// Only from this size on do a host's partners have more disks than its ledger has room for.

@@ -17,6 +17,8 @@ use crate::{Breakage, Urgency};
 const BACK_OFF: Range<Duration> = Duration::from_millis(50)..Duration::from_secs(2);
 /// How long repair waits for the copies on this host's unread drives. A start reads 30 TB in about 50 s.
 const UNREAD_DRIVE_GRACE: Duration = Duration::from_secs(60);
+/// A round of copies ends well within the room from here to where writers are slowed.
+const OWN_COPY_ENDS: Fullness = Fullness(Fullness::SLOW.0 - 30);
 
 impl Owner {
     pub(super) async fn keep_protected(self: Rc<Self>) {
@@ -87,13 +89,23 @@ impl Owner {
     fn away(&self) -> Option<Work> {
         if self.disk().attached().is_none()
             || self.node().is_reading_flash()
-            || self.node().health().fullness >= Fullness::SHORT
+            || self.node().health().fullness >= self.own_copy_ends()
             || self.node().holder.responsiveness.is_slow()
             || self.log.writes().timings.has_gone_round_own_flash(self.node().now())
         {
             return None;
         }
         Some(Work { log: self.log_outside_journal(), lack: Lack::OwnCopy })
+    }
+
+    /// How full its own copy may make this host. It may slow writers only if another holder is that full
+    /// too. The holders free as much in turn.
+    fn own_copy_ends(&self) -> Fullness {
+        let (node, entry) = (self.node(), self.borrow_entry());
+        let others = entry.holders.iter().filter(|it| it.host != node.me.host);
+        let mut standings = others.filter_map(|it| node.standing_of(it.host));
+        let is_fleet_full = standings.any(|(_, health)| health.fullness >= OWN_COPY_ENDS);
+        if is_fleet_full { Fullness::MOVE } else { OWN_COPY_ENDS }
     }
 
     /// A caretaker whose host is being evacuated closes its epoch, if there is a host in service

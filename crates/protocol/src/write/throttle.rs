@@ -13,8 +13,6 @@ use crate::fullness::Fullness;
 use crate::limits::ROOM_ENDS;
 use crate::pace::Pacer;
 
-/// So that no second passes without progress.
-const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 /// However full the flash is, a disk has this part of its allowance as room.
 const OWN_ROOM: f64 = 0.25;
 /// The flash may fill by this much before other disks hear that one is squeezed.
@@ -25,9 +23,9 @@ const HORIZON: Duration = Duration::from_millis(750);
 const FASTEST_BYTES_PER_SECOND: f64 = 1e9;
 
 /// Paces one disk's writes.
-#[derive(Default)]
 pub struct Throttle {
     space: Pacer,
+    longest_pause: Duration,
 }
 
 /// How much space a disk uses, and how much there is.
@@ -100,6 +98,10 @@ impl Usage {
 }
 
 impl Throttle {
+    pub fn new(longest_pause: Duration) -> Self {
+        Self { space: Pacer::default(), longest_pause }
+    }
+
     /// Until when writes must wait for space, if the disk is still being slowed.
     pub fn paced_until(&self, now: Time) -> Option<Time> {
         Some(self.space.next()).filter(|next| now < *next)
@@ -113,7 +115,7 @@ impl Throttle {
     /// Accounts for the log that admitted writes take, at [`Usage::allowed_bytes_per_second`].
     pub fn charge_space(&mut self, now: Time, log_bytes: u64, bytes_per_second: f64) {
         self.space.charge(now, log_bytes, bytes_per_second);
-        self.space.forgive_after(now + LONGEST_PAUSE);
+        self.space.forgive_after(now + self.longest_pause);
     }
 }
 
@@ -147,9 +149,9 @@ mod tests {
 
     #[test]
     fn however_low_the_rate_a_writer_goes_on_within_a_second() {
-        let mut throttle = Throttle::default();
+        let mut throttle = Throttle::new(crate::Tuning::default().longest_pause);
         throttle.charge_space(Time(0), 1 << 20, 0.0);
-        assert_eq!(throttle.paced_until(Time(0)), Some(Time(0) + LONGEST_PAUSE));
+        assert_eq!(throttle.paced_until(Time(0)), Some(Time(0) + Duration::from_millis(400)));
     }
 
     #[test]

@@ -86,6 +86,10 @@ fn layout(report: &Report, mut tuning: Tuning, burst_bytes: f64) -> Layout {
     tuning.relog_bytes_per_second /= slow;
     tuning.relog_age_limit = tuning.relog_age_limit.div_f64(report.scale.haste());
     tuning.stamp_interval *= slow as u32;
+    if report.storm == Storm::Maintenance {
+        // Its guests write less often than once in that pause, so none would ever be slowed.
+        tuning.longest_pause *= slow as u32;
+    }
     let (flash_bytes, segment_bytes, shards) = match report.storm {
         Storm::Benchmark => (benchmark::FLASH_BYTES, 1 << 20, THREADS as usize - 1),
         _ => (FLASH_BYTES, SEGMENT_BYTES, 1),

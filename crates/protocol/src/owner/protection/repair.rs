@@ -17,7 +17,7 @@ use super::Protection;
 use crate::fullness::Fullness;
 use crate::holder::MAX_PAUSE;
 use crate::limits::{CALL_WINDOW_BYTES, COPY_TIMEOUT};
-use crate::message::{HolderRequest, Reply};
+use crate::message::{CopyPurpose, HolderRequest, Reply};
 use crate::owner::Claim;
 use crate::replica_map::{Keepers, Part, Positions};
 use crate::task::unless;
@@ -82,6 +82,7 @@ struct Round<'a> {
 struct Stretch {
     seqs: Range<Seq>,
     lender: HostId,
+    purpose: CopyPurpose,
 }
 
 /// How full a holder must be to get no copies, if the emptiest that could take them is this full.
@@ -174,9 +175,17 @@ impl Protection {
         let (survey, mut taken) = (self.survey(claim), round.taken.borrow_mut());
         let lenders = |it: &Keepers| Vec::from_iter(survey.sources(it).filter(|it| *it != target));
         let copies = self.copies_among(claim, |host| claim.node().counts_as_copy(host));
+        let with_evacuating = self.copies_among(claim, |host| claim.node().keeps_copies(host));
+        let purpose_for = |keepers: &Keepers| match round.needed {
+            true if with_evacuating.domains(keepers) < claim.copies() => CopyPurpose::Repair,
+            true => CopyPurpose::Evacuation,
+            false => CopyPurpose::LocalReads,
+        };
         let suits = |keepers: &Keepers| {
-            let is_target =
-                || self.targets(claim, &Vec::from_iter(copies.hosts(keepers))).contains(&target);
+            let is_target = || {
+                let hosts = Vec::from_iter(copies.hosts(keepers));
+                self.targets(claim, &hosts, purpose_for(keepers)).contains(&target)
+            };
             !lenders(keepers).is_empty() && (!round.needed || is_target())
         };
         let (mut stretches, mut bridges) = (Vec::new(), BRIDGES_AT_ONCE);
@@ -193,7 +202,8 @@ impl Protection {
                     continue;
                 }
                 let lender = self.lender(claim, &lenders(keepers)).expect("it has one if it suits");
-                let lent = left.narrowed(|it| it.has(lender));
+                let purpose = purpose_for(keepers);
+                let lent = left.narrowed(|it| it.has(lender) && purpose_for(it) == purpose);
                 let mut seqs = lent.first_in(free.clone()).expect("it has the start");
                 let is_at_both =
                     |it: &Keepers| it.has(lender) && copies.hosts(it).any(|it| it == target);
@@ -208,7 +218,7 @@ impl Protection {
                 }
                 (*from, bytes) = (seqs.end, bytes.saturating_sub(seqs.bytes()));
                 taken.insert(seqs.clone());
-                stretches.push(Stretch { seqs, lender });
+                stretches.push(Stretch { seqs, lender, purpose });
             }
         }
         stretches
@@ -220,11 +230,10 @@ impl Protection {
         claim: &Claim,
         target: HostId,
         round: &Round<'_>,
-        Stretch { seqs, lender }: Stretch,
+        Stretch { seqs, lender, purpose }: Stretch,
     ) -> (u64, Result<(), Stall>) {
         let (mut rest, mut result) = (seqs.clone(), Err(Stall::CopyFailed));
-        while let Some(reached) =
-            self.copy_some(claim, lender, target, rest.clone(), round.needed).await
+        while let Some(reached) = self.copy_some(claim, lender, target, rest.clone(), purpose).await
         {
             (rest.start, result) = (reached, Ok(()));
             if rest.is_empty() || claim.node().now() >= round.until.get() {
@@ -245,14 +254,15 @@ impl Protection {
         lender: HostId,
         target: HostId,
         seqs: Range<Seq>,
-        needed: bool,
+        purpose: CopyPurpose,
     ) -> Option<Seq> {
-        let request = HolderRequest::Copy { lender, seqs: seqs.clone(), needed };
+        let request = HolderRequest::Copy { lender, seqs: seqs.clone(), purpose };
         let answer = self.ask(claim, target, Urgency::Background, COPY_TIMEOUT, request).await?;
         let Reply::Copied { until, pause } = answer.reply else { return None };
         let copied = Some(seqs.start..until.min(seqs.end)).filter(|it| !it.is_empty())?;
         let copies = self.copies_among(claim, |host| host == target);
-        let is_new = |keepers: &Keepers| needed && copies.domains(keepers) == 0;
+        let is_new =
+            |keepers: &Keepers| purpose != CopyPurpose::LocalReads && copies.domains(keepers) == 0;
         let new_bytes = self.replica_map.part(RangeSet::from([copied.clone()]), is_new).bytes();
         claim.node().counters.borrow_mut().repaired_bytes += new_bytes;
         self.replica_map.add(answer.from, answer.health, copied.clone());
@@ -277,7 +287,7 @@ impl Protection {
     }
 
     /// The hosts where a copy would count beside those at `keepers`, and that have room for it.
-    fn targets(&self, claim: &Claim, keepers: &[HostId]) -> Vec<HostId> {
+    fn targets(&self, claim: &Claim, keepers: &[HostId], purpose: CopyPurpose) -> Vec<HostId> {
         let fleet = claim.node().fleet.borrow();
         let adds_a_copy = |host: &HostId| {
             claim.node().counts_as_copy(*host)
@@ -288,7 +298,7 @@ impl Protection {
             .filter_map(|host| Some((claim.node().standing_of(host)?.1.fullness, host)))
             .collect();
         let Some((emptiest, _)) = able.iter().min() else { return Vec::new() };
-        let limit = too_full_beside(*emptiest);
+        let limit = too_full_beside(*emptiest).min(purpose.mark());
         able.into_iter().filter(|(fullness, _)| *fullness < limit).map(|(_, host)| host).collect()
     }
 }

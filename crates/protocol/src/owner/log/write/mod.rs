@@ -67,7 +67,7 @@ impl WriteState {
         Self {
             admission: Admission::default(),
             staging: Staging::default(),
-            throttle: Throttle::default(),
+            throttle: Throttle::new(node.tuning.get().longest_pause),
             replicas: ReplicaSet::new(spec.copies, node.tuning.get().hedge_after),
             newcomers: Newcomers::default(),
             commits: CommitQueue::new(Seq(0)),
