@@ -28,7 +28,7 @@ This is [the hard case](real-storm.md#the-hard-case-an-evacuation-without-room),
 | the evacuations ended within a minute | no | no |
 
 **The goal that no disk within its share waits for a second is missed.** With one rack dead and one evacuated, two hosts must hold one copy of everything. They have 870 MiB below 85%, and the fair shares of the five hosts in service add up to 1,024 MiB.
-Guests offer 16 MB a second, and destage frees about half of that, so those two hosts would fill in some 20 s with no copy made at all. Each write then waits for 0.4 s at most, but the load is open, and a wait counts from when its request was due.
+Guests offer more than destage frees, so the shares shrink. Each write then waits for 0.4 s at most, but the load is open, and a wait counts from when its request was due.
 To meet the goal, a fair share would have to know which hosts can take a disk's copies.
 
 ## The simulated storm of maintenance
@@ -59,7 +59,7 @@ These runs are at the finer scale, and each figure is taken about 76 s into the 
 | only its migrations and forced takeovers | 446 | 712 | 10,149 | 2,339 |
 
 Evacuations and restarts are not the cause, since the storm without them is no better. Openings take a fifth of the array's writes, about ten for each move, which is an effect of the scale: they cost as much at full size, out of a budget 50 times as large.
-The rest is that each write cleans less. Below 55% full a sweep takes the whole disk, and none had ended by then in either run, which is why the logs are equal. A new owner begins its sweep again at the first sector, where the last owner had left little to clean,
+The rest is that each write cleans less. Below 55% full a sweep takes the whole disk, and the log was still growing at its first rate in both runs, so few had ended. A new owner begins its sweep again at the first sector, where the last owner had left little to clean,
 and a forced takeover counts all of the log as dirty again. We did not measure those two apart. Handing the sweep's place to the next owner would need a new field on the wire.
 
 ## Why the storm on 240 hosts did not end
