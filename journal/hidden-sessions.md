@@ -47,20 +47,66 @@ The recorded group also covers a portal's address that has moved to another grou
 - On LIO, the first write after a fence waits for one swap in etcd, if its name, portal or window is new. While etcd is away it waits 2 s.
 - A takeover makes up to two more logins, which the disks of one target share if they ask together.
 
+## The second design: no write without evidence
+
+A tester of arrays lost data in two cases that the first design had left, twice each on real LIO: a proxy closed the connection, and an owner had reconnected while etcd was away. A deleted list was open too.
+All three took a missing sign for proof. These rules replace what the sections above say of a socket's close and of waiting 2 s for etcd.
+
+| rule | what it closes |
+| --- | --- |
+| A close counts as a break does, so the window decides. | A proxy's or a firewall's close. |
+| Data goes only through a session whose window the entry has. | An outage of etcd. |
+| A taker that finds no holder, although LIO has not restarted, marks the record as hidden before it registers. | A list that is deleted and generated anew. |
+| A marked record ends only with `disk vouch`, or when the same claim has ended the session itself. | A source that takes itself off the list after its destination has seen the deletion. |
+
+### Without etcd
+
+Each fence moves a LUN to the host's other name, so a reconnection needs a new record. Running disks must still outlast an outage.
+
+| option | verdict |
+| --- | --- |
+| Record both names in advance. | A change of the unused name's list closes no session of the disk. So every host would have to log in each minute to ask, or a death months later would need a vouch. |
+| Let a successor doubt whoever fenced after the record. | An owner that dies between its fence and its swap has written nothing, and would need a vouch. The array's restart beside one death could do that. |
+| Fence again, and so return to the recorded name. | Chosen. It needs no login. The swap that got no answer may still land, so it keeps the former window, and a second swap drops that. |
+
+The record is now made right after each fence, and not at the first write, so that an idle disk has one when etcd goes away.
+
+### Telling a deletion from a restart
+
+The first design gave up on the deletion because a restart drops the registration too. That overlooked PRgeneration. `core_scsi3_free_pr_reg_from_nacl` drops a list's registrations when its LUNs are unmapped, which
+must precede the list's deletion, and leaves `pr_generation` alone. A restart makes a new `se_device`, whose generation is zero, and each REGISTER adds one. So a LUN with no holder and a generation above its number of keys
+has lost its reservation without a restart. The next REGISTER hides that, so the fence stops with `LostFence` until the entry has the mark. Such a fence already waited for etcd.
+
+### Two needless waits
+
+A clean stop kept the record in 9 of 30 tries under load. It now sends no more data, and waits up to 2 s for the array's answers. And 0.6.0 never renews a record that it finds. The record now has the last claim that
+kept it, and lapses when a later epoch has been opened: that owner has written without regard to it.
+
+A vouch also used to lapse at the owner's next fence. Changing a host's second list causes such a fence just when the operator vouches, so the script had to vouch twice. It now counts until the owner has written again.
+
+The earlier record reaches the superblock sooner too. Two tests then found `disk add --recover` refused because the recorded portal was silent, although the operator had left its group out. That command ends no session
+in such a group and keeps the LUN reserved for them, so it now skips their window as well.
+
+### What it costs
+
+- Changing `cmdsn_depth` needs a vouch for each disk that has a write unanswered at that moment. Before, the target's close was believed.
+- So does unmapping a LUN or clearing its reservation, if a write was cut off or the owner does not fence again itself.
+- A change of name costs two swaps in etcd, and not one. Without etcd it costs 2 s and another fence.
+- Writes to the LUN wait for etcd if it goes away between a claim and its first record, or while the window changes.
+- A fence on LIO sends one more command, READ RESERVATION. A new owner ends a slow source's sessions after 2 s even if it has nothing to write.
+
 ## What is left
 
-In each case a write is stalled, LIO hides its session, and the socket is lost before the stall ends. Only the first was run.
+In each case a write is stalled, LIO hides its session, and the socket is lost before the stall ends. The safe and the unsafe history then look alike to every initiator.
 
-1. **The list is deleted, and its group generates another with the same window.** The owner then dies, restarts, loses that path or gives the disk up before it has marked the record. It needs two time-outs of 4 s to see the
-   session hidden, or `array_deadline` and one if the disk has a single portal. Without `generate_node_acls` the name is refused, and writes wait. The deletion also drops the owner's registration, but so does a restart of a
-   target that has not restored its reservations, which must not need an operator. `still_open_…` in `crates/array/tests/iscsi_closed.rs` shows the loss.
-2. **The session logged in during the change.** The change first waits for another stalled session of that list, and closes the newer one afterwards, which has the new window already. The mark helps here as in the first case.
-3. **The entry lacks the session.** Its owner ran 0.6.0, or could not reach etcd from its last fence until its end. Making writes wait for etcd would break the promise that running disks outlast its outage.
-4. **A proxy or a firewall closes or resets the connection.** The owner takes that for the target's close. Comparing windows then would make every change of depth under load need a vouch.
+1. **The list is deleted and generated anew after the next owner's fence, and before its login.** That login now follows the fence at once, or after 2 s if the old owner may be alive. The fence has removed the old key, the window is
+   the same, and LIO admits the login at once, as it does when the session has ended. Logging in before the fence would let a replaced owner end its successor's sessions. `still_open_…` in `crates/array/tests/iscsi_closed.rs` shows the loss.
+   By the code, the same happens if the old owner or `disk remove` ends the sessions after the deletion and before anybody fences. It also does if the list was generated, and then made explicit without mapping its LUNs.
+2. **The session logged in during the change.** The change first waits for another stalled session of that list, and closes the newer one afterwards, which has the new window and keeps its key. No login takes the lock that the change holds
+   (`tpg_access_lock`), so the owner cannot ask whether a change is under way. An owner that lives long enough to see its socket stay open still marks the record.
+3. **The owner ran 0.6.0,** which records no window. Waiting for a vouch would stop every disk at the upgrade.
+
+`disk add` cannot refuse the layout that allows the first case, which is explicit lists in a group with `generate_node_acls`. A login under an unknown name would show that the group generates lists, but nothing shows
+whether a host's own list is explicit, and groups with only generated lists are safe and common. The setting can also be turned on during the deletion.
 
 With several portal groups, an address that leads now to one and now to another can still give the ending and the comparison different groups.
-
-## What a tester found
-
-A tester of arrays showed cases 3 and 4 on real LIO, twice each. In case 4 the verdict is to write although the window has changed, so comparing it there would trade the loss for a wait. That is the next thing to try.
-The tester also found two needless waits for `disk vouch`. A clean stop under load kept the record in 9 of 30 tries, since it does not wait for the array's answers. And 0.6.0 never renews a record that it finds.

@@ -455,7 +455,21 @@ impl ArrayAdmin {
         }
         let driver = self.of(volume)?;
         let Some(lun) = driver.paths() else { return Ok(()) };
-        lun.check_window(&session.window).await
+        for window in session.windows() {
+            lun.check_window(window).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether none of the volume's portals is in the portal group that this session used.
+    pub async fn lacks_group_of(
+        &self,
+        volume: &Volume,
+        session: &DataSession,
+    ) -> Result<bool, AdminError> {
+        let driver = self.of(volume)?;
+        let Some(lun) = driver.paths() else { return Ok(false) };
+        lun.lacks_group_of(&session.window).await
     }
 
     /// Zeroes what [`Self::find_foreign_data`] would take for data in the journal of a disk at rest. `epoch` is

@@ -167,6 +167,9 @@ pub(crate) trait Portals: Sync {
 
     /// Does for a command what [`SessionsOf::Hidden`] does for a host.
     async fn check_window(&self, window: &Window) -> Result<(), AdminError>;
+
+    /// Whether each of its portals says that it is in another portal group than that session was.
+    async fn lacks_group_of(&self, window: &Window) -> Result<bool, AdminError>;
 }
 
 /// A volume that Tandem sizes, and whose journal takes none of its own space.

@@ -272,6 +272,11 @@ fn an_owner_waits_if_lio_hides_a_session_whose_path_is_then_cut() {
     an_owner_that_loses_a_hidden_sessions_path_waits_for_a_vouch(CableFault::Cut);
 }
 
+#[test]
+fn an_owner_waits_if_lio_hides_a_session_whose_connection_a_proxy_then_closes() {
+    an_owner_that_loses_a_hidden_sessions_path_waits_for_a_vouch(CableFault::Closed);
+}
+
 /// The write never reaches the target.
 #[test]
 fn a_path_that_is_cut_with_a_write_unanswered_holds_up_nothing_if_lios_window_is_unchanged() {
@@ -283,20 +288,61 @@ fn a_path_that_is_cut_with_a_write_unanswered_holds_up_nothing_if_lios_window_is
     target.overwrite(&mut owner, token(1, 2));
 }
 
-/// A login skips a session that LIO is closing by itself, the new list has the old window, and only the dead owner had
-/// that session's socket. See journal/waiting-for-old-sessions.md.
-#[test]
-fn still_open_a_dead_owners_stalled_write_lands_on_new_data_if_lio_replaces_its_access_list() {
-    let target = with_access_lists();
-    let (old, window) = stalled_owner_and_its_window(&target);
+/// A stalled owner whose access list has been deleted, and generated anew with the same window.
+fn lose_an_access_list(target: &Target) -> Host {
+    let (old, window) = stalled_owner_and_its_window(target);
     target.fabric.replace_access_list(1, &window.initiator).unwrap();
     target.fabric.wait_for_a_closing_connection().unwrap();
-    drop(old);
+    old
+}
 
+#[test]
+fn each_successor_hears_that_lio_has_deleted_a_dead_owners_access_list_until_one_has_fenced() {
+    let target = with_access_lists();
+    drop(lose_an_access_list(&target));
+    for epoch in [2, 3] {
+        let mut new = Host::on(target.volume.clone(), ClientOptions::default());
+        assert_eq!(new.run(token(epoch, 0), ArrayOp::Fence), Err(ArrayError::LostFence));
+    }
+}
+
+#[test]
+fn an_owner_waits_if_lio_deletes_the_access_list_of_a_session_that_a_proxy_then_closes() {
+    let target = with_access_lists();
+    let mut owner = lose_an_access_list(&target);
+    let why = lose_a_path(&target, &mut owner, CableFault::Closed).unwrap_err();
+    assert!(matches!(why, ArrayError::HiddenSession(_)), "{why}");
+    owner.end_sessions(SessionsOf::Vouched).unwrap();
+    owner.must_end_sessions(SessionsOf::EarlierTokens);
+}
+
+/// The fence has removed the dead owner's key, the new list has the old window, and the login skips a session that LIO is
+/// closing by itself. See journal/hidden-sessions.md.
+#[test]
+fn still_open_a_stalled_write_lands_on_new_data_if_lio_replaces_its_access_list_after_the_fence() {
+    let target = with_access_lists();
+    let (old, window) = stalled_owner_and_its_window(&target);
+    drop(old);
+    target.fabric.wait_for_a_closing_connection().unwrap();
     let mut new = target.host("new", token(2, 0));
+    target.fabric.replace_access_list(1, &window.initiator).unwrap();
+    target.fabric.wait_for("grep -q lio_tpg_close_session /proc/[0-9]*/stack").unwrap();
+
     new.must_end_sessions(predecessor());
     new.must_end_sessions(SessionsOf::Hidden(window));
     target.overwrite(&mut new, token(2, 0));
     target.fabric.release_writes().unwrap();
     wait_until("the stalled write", || target.first_byte() == 1).unwrap();
+}
+
+/// A restart drops the reservation too, and must need no operator.
+#[test]
+fn a_restart_of_lio_does_not_pass_for_a_deleted_access_list() {
+    let target = Target::with_one_group();
+    drop(target.host("old", OLD));
+    let link = Fabric::portal_group(1) + "/lun/lun_0/disk";
+    let restart = format!("rm {link} && rmdir $DEVICE && serve_lun && ln -s $DEVICE {link}");
+    target.fabric.run(&restart).unwrap();
+    let mut new = Host::on(target.volume.clone(), ClientOptions::default());
+    assert_eq!(new.run(token(2, 0), ArrayOp::Fence), Err(ArrayError::FirstFence));
 }

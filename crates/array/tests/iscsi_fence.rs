@@ -228,7 +228,7 @@ fn a_stale_owner_returns_to_a_lun_that_was_given_back(san: &San) {
     assert_eq!(stale.run(token(4, 1), ArrayOp::Fence), Err(ArrayError::Fenced));
     assert!(has_no_owners_key(san));
     overwrite_mark(san, [7; 512]);
-    assert_eq!(stale.run(token(4, 2), ArrayOp::Fence), Err(ArrayError::FirstFence));
+    assert_asks_the_registry(stale.run(token(4, 2), ArrayOp::Fence));
     assert!(has_no_owners_key(san));
 
     // The LUN's next disk is smaller, and its epochs are those of another cluster.
@@ -236,7 +236,7 @@ fn a_stale_owner_returns_to_a_lun_that_was_given_back(san: &San) {
     let [mut owner] = hosts(&next);
     for (epoch, connection) in [(1, 3), (4, 4)] {
         owner.fence(token(epoch, 0));
-        assert_eq!(stale.run(token(4, connection), ArrayOp::Fence), Err(ArrayError::FirstFence));
+        assert_asks_the_registry(stale.run(token(4, connection), ArrayOp::Fence));
         owner.run(token(epoch, 0), write(0, 2, 512)).unwrap();
     }
 }
@@ -265,4 +265,9 @@ fn a_host_that_pauses_on_the_registrys_word_writes_nothing_to_a_lun_that_was_giv
 
     assert_eq!(stale.run(token(1, 1), ArrayOp::Probe), Err(ArrayError::FirstFence));
     assert!(mark(&san) == forged);
+}
+
+/// LIO has lost the reservation without a restart, which its client reports too.
+fn assert_asks_the_registry(fenced: common::Outcome) {
+    assert!(matches!(fenced, Err(ArrayError::FirstFence | ArrayError::LostFence)), "{fenced:?}");
 }

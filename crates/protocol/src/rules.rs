@@ -221,6 +221,10 @@ pub enum Rule {
     EndSessionsFirst,
     /// On LIO, an ending does not count if the session's command window has changed, or its host has seen it hidden.
     DoubtHiddenSession,
+    /// On LIO, an owner writes data only through a session whose command window the entry has.
+    RecordSessionFirst,
+    /// A taker that finds LIO's reservation gone, without a restart, marks the last session as hidden before it fences.
+    DoubtLostFence,
     /// On Ceph, the fence stops naming a client only once that is blocklisted, or has let go itself.
     BlocklistHolder,
     /// A Ceph client lets go only if none of its writes can still land.

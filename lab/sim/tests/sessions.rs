@@ -178,11 +178,16 @@ fn vouch(world: &mut World) {
 }
 
 #[test]
-fn a_new_owner_waits_until_the_old_one_sees_its_hidden_session_end() -> Verdict {
+fn a_new_owner_waits_for_a_vouch_although_the_old_one_sees_its_hidden_session_close() -> Verdict {
     let mut world = attached_on_lio(9)?;
     hide_a_write(&mut world, 256)?;
+    world.run_for(secs(5))?;
     world.attach(NEW, DISK)?;
-    check_that_a_write_waits(&mut world, NEW, |_| {})
+    check_that_a_write_waits(&mut world, NEW, |world| {
+        world.run_for(secs(60)).unwrap();
+        assert_eq!(former(world), [OLD]);
+        vouch(world)
+    })
 }
 
 #[test]
@@ -195,6 +200,26 @@ fn a_restarted_owner_waits_for_a_vouch_if_its_window_has_changed() -> Verdict {
         world.run_for(secs(30))?;
     }
     check_that_a_write_waits(&mut world, OLD, vouch)
+}
+
+#[test]
+fn a_vouch_outlasts_a_fence_but_does_not_count_for_a_later_write() -> Verdict {
+    let mut world = attached_on_lio(16)?;
+    for window in [256, 128] {
+        hide_a_write(&mut world, window)?;
+        let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+        let write = world.ask(connection, Ask::Write(0..8));
+        assert!(!world.succeeds(write, secs(10))?);
+        world.inject(Fault::RegistryCut(OLD));
+        vouch(&mut world);
+        world.hide_sessions(DISK);
+        world.ask(connection, Ask::Read(64..72));
+        world.run_for(secs(3))?;
+        world.lift(Fault::RegistryCut(OLD));
+        assert!(world.succeeds(write, secs(30))?);
+        world.forget_hidden_sessions();
+    }
+    Ok(())
 }
 
 #[test]
@@ -222,19 +247,70 @@ fn a_change_of_an_idle_owners_window_does_not_hold_up_a_later_fail_over() -> Ver
     Ok(())
 }
 
+fn recorded_windows(world: &World) -> Vec<u32> {
+    let entry = world.entry(DISK);
+    entry.data_session.iter().flat_map(|it| it.windows()).map(|it| it.commands).collect()
+}
+
 #[test]
-fn writes_to_lio_go_on_without_the_registry_and_their_window_is_recorded_afterwards() -> Verdict {
-    let mut world = attached_on_lio(13)?;
-    let recorded =
-        |world: &World| world.entry(DISK).data_session.as_ref().map(|it| it.window.commands);
+fn writes_to_lio_outlast_reconnections_without_the_registry_even_on_a_disk_that_was_idle() -> Verdict
+{
+    let mut layout = Layout::plain(3);
+    layout.disks[0].put_on_a_lun();
+    layout.disks[0].spec.policy = Policy::WriteThrough;
+    let mut world = World::new(layout, 13);
+    world.grant_window(DISK, 64);
+    world.attach(OLD, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::RegistryCut(OLD));
+    for _ in 0..5 {
+        let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+        let write = world.ask(connection, Ask::Write(0..8));
+        assert!(world.succeeds(write, secs(4))?);
+        world.run_for(secs(2))?;
+        world.hide_sessions(DISK);
+    }
+    world.lift(Fault::RegistryCut(OLD));
+    world.run_for(secs(60))?;
+    assert_eq!(recorded_windows(&world), [64]);
+    Ok(())
+}
+
+#[test]
+fn writes_to_lio_wait_for_the_registry_if_their_window_has_changed() -> Verdict {
+    let mut world = attached_on_lio(15)?;
     world.inject(Fault::RegistryCut(OLD));
     world.grant_window(DISK, 256);
     world.hide_sessions(DISK);
-    world.write(OLD, DISK, 0..8)?;
-    assert_eq!(recorded(&world), Some(64));
+    let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+    let write = world.ask(connection, Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(10))?);
     world.lift(Fault::RegistryCut(OLD));
-    world.run_for(secs(20))?;
-    assert_eq!(recorded(&world), Some(256));
+    assert!(world.succeeds(write, secs(20))?);
+    world.run_for(secs(1))?;
+    assert_eq!(recorded_windows(&world), [256]);
+    Ok(())
+}
+
+#[test]
+fn a_clean_shutdown_waits_for_the_answers_to_its_writes_on_lio() -> Verdict {
+    let mut layout = Layout::plain(3);
+    layout.disks[0].put_on_a_lun();
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(0));
+    for seed in 0..20 {
+        let mut world = World::new(layout.clone(), seed);
+        world.grant_window(DISK, 64);
+        world.attach(OLD, DISK)?;
+        let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+        for n in 0..100 + seed {
+            let first = n * 32 % 256;
+            world.ask(connection, Ask::Write(first..first + 8));
+            world.run_for(ms(3))?;
+        }
+        assert_eq!(recorded_windows(&world), [64]);
+        world.require(OLD, Command::Shutdown)?;
+        assert!(recorded_windows(&world).is_empty(), "seed {seed}");
+    }
     Ok(())
 }
 

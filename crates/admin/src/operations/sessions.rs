@@ -66,8 +66,14 @@ impl Operator {
     }
 
     /// The same for an entry that only its LUN's superblock has, for which nobody can vouch yet. Sessions
-    /// that nobody can end stay listed.
-    pub(super) async fn end_forgotten_sessions(&self, entry: &Entry) -> Result<()> {
+    /// that nobody can end stay listed, as do those in a portal group that the operator has left out.
+    pub(super) async fn end_forgotten_sessions(&self, entry: &mut Entry) -> Result<()> {
+        let array = self.array();
+        if let Some(session) = &entry.data_session
+            && self.ask_array(|| array.lacks_group_of(&entry.spec.volume, session)).await?
+        {
+            entry.data_session = None;
+        }
         for login @ Login { host, .. } in entry.logins.iter().filter(|it| it.initiator.is_some()) {
             self.end_login(entry, login).await.map_err(|why| {
                 Error::Volume(AdminError::Refused(format!(

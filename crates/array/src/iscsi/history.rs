@@ -34,6 +34,8 @@ pub(super) struct History {
     cut_short: RefCell<Vec<OldSession>>,
     /// Since the last fence, a session has been closed with a command that may be in the LUN's drive.
     has_lost_commands: Cell<bool>,
+    /// The LUN has lost its reservation while a change was unanswered, so no login or window can show that session's end.
+    has_lost_holder: Cell<bool>,
     /// Whose tokens use it now. Each disk counts its epochs afresh.
     epoch: Cell<Option<(DiskId, Epoch)>>,
     fence: RefCell<Option<(Instant, Rc<SessionState>)>>,
@@ -90,6 +92,27 @@ impl History {
         self.note_closed_sessions(lun);
         self.has_lost_commands.get()
             || self.sessions.borrow().iter().any(|it| it.traffic.borrow().owed(lun.number).drive)
+    }
+
+    pub(super) fn note_lost_holder(&self, lun: &Lun) {
+        self.note_closed_sessions(lun);
+        let is_owed = !self.unanswered(lun, &lun.portals).is_empty()
+            || self.cut_short.borrow().iter().any(OldSession::is_in_doubt);
+        self.has_lost_holder.set(is_owed);
+    }
+
+    /// Fails if the access list of a session that was cut short may have been deleted.
+    pub(super) fn check_holder_was_kept(&self) -> Result<(), Fault> {
+        let is_in_doubt = self.cut_short.borrow().iter().any(OldSession::is_in_doubt);
+        self.has_lost_holder.update(|has| has && is_in_doubt);
+        match self.has_lost_holder.get() {
+            true => Err(Fault::HiddenSession(
+                "the LUN lost its reservation with a write unanswered, and LIO hides a session \
+                 whose access list is deleted"
+                    .into(),
+            )),
+            false => Ok(()),
+        }
     }
 
     /// When this epoch first fenced the LUN, and through which session it last did.
@@ -163,6 +186,7 @@ impl History {
     /// Takes the operator's word that the target has none of the sessions from before the last fence.
     pub(super) fn note_vouch(&self) {
         let Some((_, present)) = self.fence() else { return };
+        self.has_lost_holder.set(false);
         let is_present = |it: &OldSession| it.own.iter().any(|it| Rc::ptr_eq(it, &present));
         let cut_short = self.cut_short.borrow().clone();
         cut_short.iter().filter(|it| !is_present(it)).for_each(|it| self.note_ended(it));

@@ -103,6 +103,7 @@ impl OwnSessions {
                 SessionsOf::EarlierTokens => {
                     let (_, present) = history.fence().ok_or_else(not_fenced)?;
                     let sessions = history.close_replaced(&lun, &present).await;
+                    history.check_holder_was_kept()?;
                     return endings
                         .end_before_writing(&lun, &sessions, &present.nexus.portal)
                         .await;

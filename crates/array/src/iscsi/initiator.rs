@@ -8,11 +8,30 @@ use super::session::Session;
 use super::uri::{Lun, Target};
 use crate::lun::Taker;
 use crate::lun::look::{Look, Taken, held_by_session, unless_fenced};
-use crate::scsi::Fault;
 use crate::scsi::reservation::{self, Key, Registrar, Reservations};
+use crate::scsi::{Command, Fault, Nexus, Query, field};
 
 /// How often the two sessions take turns. The holder's name can change while takers race.
 const MAX_TURNS: usize = 12;
+
+/// Whether LIO has dropped the LUN's reservation and has not restarted, as when the holder's access list is deleted.
+/// LIO hides that list's sessions, and may generate another list with the same window.
+///
+/// PRgeneration is zero after a restart, which has ended every command. Each key that is registered then adds one.
+pub(super) async fn has_lost_its_holder(look: &Look<Target>, lun: &Lun) -> Result<bool, Fault> {
+    let Look { route: (caller, _), channel, keys, .. } = look;
+    if caller.history.kind.get() == Some(Kind::Other) {
+        return Ok(false);
+    }
+    let answer = channel.retry(&Command::query(Query::Reservation)).await?;
+    let is_lost = field(&answer, 4, 4)? == 0
+        && field(&answer, 0, 4)? > keys.len() as u64
+        && Kind::read(channel, lun.identity.as_ref()).await?.is_lio();
+    if is_lost {
+        caller.history.note_lost_holder(lun);
+    }
+    Ok(is_lost)
+}
 
 /// Takes the reservation for `key`.
 pub(super) async fn take(look: Look<Target>, lun: &Lun, key: Key) -> Result<Taken<Session>, Fault> {

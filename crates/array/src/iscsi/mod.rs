@@ -82,6 +82,10 @@ impl Transport for Target {
         initiator::take(look, lun, key).await
     }
 
+    async fn has_lost_its_holder(look: &Look<Self>, lun: &Lun) -> Result<bool, Fault> {
+        initiator::has_lost_its_holder(look, lun).await
+    }
+
     fn window(caller: &Caller) -> Option<Window> {
         caller.history.window()
     }
@@ -135,6 +139,10 @@ impl Portals for Lun {
         let check =
             async move |lun: &Lun| Endings::default().check_window(lun, &window, None).await;
         on_own_thread(self.clone(), check).await
+    }
+
+    async fn lacks_group_of(&self, window: &Window) -> Result<bool, AdminError> {
+        path::lacks_group(self.clone(), window.group).await
     }
 }
 

@@ -143,6 +143,19 @@ pub(super) async fn check_groups(lun: Lun, known: Vec<String>) -> Result<(), Adm
     .await
 }
 
+pub(super) async fn lacks_group(lun: Lun, group: Option<u16>) -> Result<bool, AdminError> {
+    on_own_thread(lun, async move |lun| {
+        let [name, ..] = names::of_command();
+        for portal in &lun.portals {
+            if log_in(&name, lun, portal).await?.state.portal_group() == group {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    })
+    .await
+}
+
 /// Checks that each portal leads to the LUN, and to the same reservation, and returns its holder.
 /// Portals that are `known` have been checked before, and may be down.
 pub(super) async fn check_all(lun: &Lun, known: &[String]) -> Result<Option<Key>, Fault> {

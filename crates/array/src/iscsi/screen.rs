@@ -183,16 +183,11 @@ async fn withdraw_chap(
     Ok(target.write_all(&[&header[..], &text].concat()).await?)
 }
 
-/// Succeeds once the target has closed or reset the connection, and fails if that breaks in any other way. It sends
-/// nothing, and discards what arrives.
+/// Returns once the connection has been closed or has broken. It sends nothing, and discards what arrives.
 pub(super) async fn outlast_connection(socket: OwnedFd) -> Result<(), Fault> {
     let (mut stream, mut sink) = (TcpStream::from_std(socket.try_clone()?.into())?, sink());
     tokio::select! {
-        read = copy(&mut stream, &mut sink) => match read {
-            Err(error) if error.kind() != io::ErrorKind::ConnectionReset => Err(error.into()),
-            // A socket tells of its time-out only once, and then reads as if it had been closed.
-            _ => Ok(liveness::check(socket.as_fd())?),
-        },
+        read = copy(&mut stream, &mut sink) => Ok(read.map(drop)?),
         Err(fault) = watch(&socket) => Err(fault),
     }
 }

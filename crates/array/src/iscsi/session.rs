@@ -195,10 +195,10 @@ impl Session {
                 tokio::select! {
                     biased;
                     () = state.socket_is_gone() => {}
-                    closed = screen::outlast_connection(connection) => if closed.is_err() {
-                        state.socket.send_replace(Socket::Broken);
+                    _ = screen::outlast_connection(connection) => {
+                        state.socket.send_replace(Socket::Closed);
                         return;
-                    },
+                    }
                 }
             }
             state.close_socket();
@@ -328,7 +328,7 @@ impl SessionState {
 
     /// Waits until the socket has been closed or has broken.
     pub(super) async fn socket_is_gone(&self) {
-        let is_gone = |it: &Socket| matches!(it, Socket::Gone | Socket::Broken);
+        let is_gone = |it: &Socket| matches!(it, Socket::Gone | Socket::Closed);
         let _ = self.socket.subscribe().wait_for(is_gone).await;
     }
 

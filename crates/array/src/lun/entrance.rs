@@ -30,6 +30,8 @@ use crate::wire;
 
 pub(crate) struct Entrance<T: Transport> {
     key: Key,
+    /// Taking the reservation removes the sign of that, so the registry must hear of it first.
+    has_lost_its_holder: bool,
     /// Until the reservation is taken.
     look: Cell<Option<Look<T>>>,
     tenure: OnceCell<Tenure<T::Link>>,
@@ -48,8 +50,11 @@ impl<T: Transport> Entrance<T> {
         if !has_owner && reading::has_journal_further_on(&look.channel, lun).await? {
             return Err(Fault::Fenced);
         }
-        let is_fenced = has_owner && look.mark.is_some() == lun.mark_sector.is_some();
-        let entrance = Self { key, look: Some(look).into(), tenure: OnceCell::new() };
+        let has_lost_its_holder = T::has_lost_its_holder(&look, lun).await?;
+        let is_fenced =
+            has_owner && !has_lost_its_holder && look.mark.is_some() == lun.mark_sector.is_some();
+        let entrance =
+            Self { key, has_lost_its_holder, look: Some(look).into(), tenure: OnceCell::new() };
         if is_fenced {
             entrance.advance(lun).await?;
         }
@@ -79,6 +84,9 @@ impl<T: Transport> Entrance<T> {
         let tenure = match (self.complete(), without_mark, &request) {
             (Some(tenure), ..) | (None, Some(tenure), ArrayOp::Read { .. }) => tenure,
             (None, Some(_), ArrayOp::Fence | ArrayOp::Probe) => return Err(ArrayError::FirstCopy),
+            (None, None, ArrayOp::Fence) if self.has_lost_its_holder => {
+                return Err(ArrayError::LostFence);
+            }
             (None, None, ArrayOp::Fence | ArrayOp::Probe) => return Err(ArrayError::FirstFence),
             _ => return Err(ArrayError::Broken("this token has not fenced".into())),
         };

@@ -76,6 +76,11 @@ pub(crate) trait Transport: Clone + fmt::Display + Send + Sync + 'static {
     /// Takes the reservation for `key`. With [`Lun::abort`], no write under a lower key can land afterwards.
     async fn take(look: Look<Self>, lun: &Lun<Self>, key: Key) -> Result<Taken<Self::Link>, Fault>;
 
+    /// Whether the LUN's reservation has gone without a restart, on a target where that can hide a session.
+    async fn has_lost_its_holder(_: &Look<Self>, _: &Lun<Self>) -> Result<bool, Fault> {
+        Ok(false)
+    }
+
     /// The window of the session through which a host's token has fenced, if the target can hide that session.
     fn window(_: &Self::Caller) -> Option<Window> {
         None

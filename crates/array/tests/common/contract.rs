@@ -199,9 +199,7 @@ pub fn of_racing_takers_the_highest_wins(array: &impl Array) {
         // A volume's first fence has up to two more steps, and the takers race in each.
         for _ in 0..if round == 0 { 2 } else { 0 } {
             let probes: Vec<_> = (0..hosts.len())
-                .filter(|n| {
-                    matches!(outcomes[*n], Err(ArrayError::FirstFence | ArrayError::FirstCopy))
-                })
+                .filter(|n| outcomes[*n].as_ref().is_err_and(ArrayError::is_step_of_a_fence))
                 .map(|n| (n, hosts[n].submit(tokens[n], ArrayOp::Probe)))
                 .collect();
             probes.into_iter().for_each(|(n, op)| outcomes[n] = hosts[n].wait(op));

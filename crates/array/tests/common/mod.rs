@@ -216,7 +216,7 @@ impl Host {
     pub fn fence(&mut self, token: Token) {
         let mut fenced = self.run(token, ArrayOp::Fence);
         for _ in 0..2 {
-            if matches!(fenced, Err(ArrayError::FirstFence | ArrayError::FirstCopy)) {
+            if fenced.as_ref().is_err_and(ArrayError::is_step_of_a_fence) {
                 fenced = self.run(token, ArrayOp::Probe);
             }
         }

@@ -80,21 +80,25 @@ impl Disk {
     }
 
     /// Comes after the logins that were to end the sessions of `host`, and succeeds if LIO has hidden none from them.
-    /// The array's client judges this run's own sessions by their sockets.
+    /// The array's client compares the windows of this run's own sessions.
     pub async fn check_none_is_hidden(
         &self,
         entry: &Entry,
         host: HostId,
     ) -> Result<(), ArrayError> {
-        let earlier = entry.data_session.as_ref().filter(|it| it.is_earlier_of(host, self.node.me));
-        let Some(session) = earlier.filter(|_| holds(Rule::DoubtHiddenSession)) else {
-            return Ok(());
-        };
-        if session.is_hidden {
+        let session = entry.data_session_of(host).filter(|_| holds(Rule::DoubtHiddenSession));
+        let Some(session) = session else { return Ok(()) };
+        let is_own = session.is_of(self.node.me);
+        if session.is_hidden && !(is_own && self.claim().is_some()) {
             return Err(ArrayError::Broken(DataSession::HIDDEN.into()));
         }
-        let (volume, window) = (Arc::new(entry.spec.volume.clone()), session.window.clone());
-        self.node.end_sessions(volume, SessionsOf::Hidden(window), None).await
+        let volume = Arc::new(entry.spec.volume.clone());
+        for window in session.windows().filter(|_| !is_own) {
+            self.node
+                .end_sessions(volume.clone(), SessionsOf::Hidden(window.clone()), None)
+                .await?;
+        }
+        Ok(())
     }
 
     /// Returns once the entry no longer lists `login`.

@@ -7,7 +7,7 @@
 //! An owner writes data only once all earlier sessions have ended, so the entry needs only the last one.
 
 use serde::{Deserialize, Serialize};
-use tandem_log::HostId;
+use tandem_log::{Epoch, HostId};
 
 use super::{Entry, Identity, Incarnation};
 use crate::{Token, Window};
@@ -20,26 +20,27 @@ pub struct DataSession {
     token: Token,
     /// What the target granted it.
     pub window: Window,
-    /// Its host has seen that the target hides it. Only that host's socket, or the operator, can then tell of its end.
+    /// That of the session before it, for as long as the owner may go back to that one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    former_window: Option<Window>,
+    /// The target may hide it although its window is unchanged. Only its own claim, or the operator, can tell of its end.
     pub is_hidden: bool,
+    /// The last claim by a release that keeps this record. 0.6.0 leaves it as it is, and writes regardless.
+    #[serde(default)]
+    claimed: Epoch,
 }
 
 impl DataSession {
     /// Why a session that [is hidden](Self::is_hidden) has not ended.
-    pub const HIDDEN: &str =
-        "that host has seen LIO hide a session with a write unanswered, and has not seen it end";
+    pub const HIDDEN: &str = "LIO may hide a session of that host, which has outlasted its ending \
+                              or has lost the LUN's reservation";
 
-    /// Whether it is a session of `host`, and `me` does not have its socket.
-    pub(crate) fn is_earlier_of(&self, host: HostId, me: Identity) -> bool {
-        self.host == host && !self.is_of(me)
+    /// Each window that must be unchanged.
+    pub fn windows(&self) -> impl Iterator<Item = &Window> {
+        [&self.window].into_iter().chain(&self.former_window)
     }
 
-    /// Whether it says all that a later owner must know of a session that `run` has with this window.
-    pub(crate) fn stands_for(&self, run: Identity, window: &Window) -> bool {
-        self.is_of(run) && self.window == *window && !self.is_hidden
-    }
-
-    fn is_of(&self, run: Identity) -> bool {
+    pub(crate) fn is_of(&self, run: Identity) -> bool {
         (self.host, self.run) == (run.host, run.incarnation)
     }
 }
@@ -47,16 +48,20 @@ impl DataSession {
 impl Entry {
     /// The session of `host` that may hold a write, if its target can hide it.
     pub fn data_session_of(&self, host: HostId) -> Option<&DataSession> {
-        self.data_session.as_ref().filter(|it| it.host == host)
+        self.data_session.as_ref().filter(|it| it.host == host && it.claimed >= self.log.opened)
     }
 
-    /// Notes that every session before `token`'s has ended, and that data now goes through that one.
-    pub(crate) fn note_data_session(&mut self, run: Identity, token: Token, window: Window) {
-        let is_earlier = |it: &DataSession| !it.is_of(run) || it.token < token;
-        if self.epoch == token.epoch && self.data_session.as_ref().is_none_or(is_earlier) {
-            let (host, run) = (run.host, run.incarnation);
-            self.data_session = Some(DataSession { host, run, token, window, is_hidden: false });
-        }
+    /// Notes that every session before `token`'s has ended, and that data now goes through one with either window.
+    pub(crate) fn note_data_session(
+        &mut self,
+        Identity { host, incarnation: run, .. }: Identity,
+        token: Token,
+        window: Window,
+        former_window: Option<Window>,
+    ) {
+        let (is_hidden, claimed) = (false, token.epoch);
+        self.data_session =
+            Some(DataSession { host, run, token, window, former_window, is_hidden, claimed });
     }
 
     /// Notes that the target hides a session which `run` used before `token`.
@@ -67,8 +72,15 @@ impl Entry {
         }
     }
 
-    /// Forgets the session once its host has left the list.
+    /// Forgets the session once its host has left the list, or 0.6.0 has opened an epoch since.
     pub(super) fn forget_ended_data_session(&mut self) {
-        self.data_session.take_if(|session| self.logins.iter().all(|it| it.host != session.host));
+        let host = self.data_session.as_ref().map(|it| it.host);
+        let listed = host.filter(|host| self.logins.iter().any(|it| it.host == *host));
+        self.data_session = listed.and_then(|host| self.data_session_of(host)).cloned();
+    }
+
+    /// Has the record count for the newest claim too.
+    pub(super) fn carry_data_session(&mut self, session: Option<DataSession>) {
+        self.data_session = session.map(|it| DataSession { claimed: self.epoch, ..it });
     }
 }

@@ -38,7 +38,7 @@ impl Login {
 /// The last time that an owner's writes had to wait for old sessions of its own host, which it could not end.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionWait {
-    /// The token whose writes waited. The operator's word counts for no later one, which has other sessions before it.
+    /// The first token whose writes waited. The operator's word counts until the owner has written again.
     token: Token,
     is_vouched_for: bool,
 }
@@ -95,6 +95,7 @@ impl Entry {
         }
         // A host that runs 0.6.0 takes others off the list, and leaves this.
         self.forget_ended_data_session();
+        self.carry_data_session(self.data_session.clone());
         // A host that runs 0.3.0 does not list itself.
         if let Some(open) = self.owner
             && !self.logins.iter().any(|it| it.host == open.host && it.epoch >= open.epoch)
@@ -181,9 +182,9 @@ impl Entry {
         }
     }
 
-    /// Whether the operator has ended the wait of the writes under `token`.
-    pub(crate) fn is_vouched_for(&self, token: Token) -> bool {
-        self.session_wait == Some(SessionWait { token, is_vouched_for: true })
+    /// The token under which a wait began, if the operator has ended that.
+    pub(crate) fn vouched_wait(&self) -> Option<Token> {
+        self.session_wait.filter(|it| it.is_vouched_for).map(|it| it.token)
     }
 
     /// Takes the operator's word that the target has no session of `host`, apart from those that it uses as the
@@ -203,7 +204,8 @@ impl Entry {
     pub(crate) fn keep_logins(&mut self, other: &Self) {
         if !self.removed && !self.descends_from(other) {
             other.logins.iter().for_each(|login| self.logins.add(login.clone()));
-            self.data_session = self.data_session.take().or_else(|| other.data_session.clone());
+            let session = self.data_session.take().or_else(|| other.data_session.clone());
+            self.carry_data_session(session);
         }
     }
 }
@@ -279,15 +281,34 @@ mod tests {
         let [first, second] = [1, 2].map(|connection| Token { epoch: entry.epoch, connection });
         assert!(!entry.vouch_for_sessions_of(a.host), "nothing waits");
         entry.note_session_wait(first);
-        assert!(entry.vouch_for_sessions_of(run("b", 1).host) && !entry.is_vouched_for(first));
+        assert!(entry.vouch_for_sessions_of(run("b", 1).host) && entry.vouched_wait().is_none());
         assert!(entry.vouch_for_sessions_of(a.host));
         entry.note_session_wait(first);
-        assert!(entry.is_vouched_for(first) && !entry.is_vouched_for(second));
+        assert_eq!(entry.vouched_wait(), Some(first));
         entry.note_session_wait(second);
-        assert!(!entry.is_vouched_for(second) && entry.has_same_log(&before));
+        assert!(entry.vouched_wait().is_none() && entry.has_same_log(&before));
         assert_eq!(entry.logins, before.logins);
         take_over(&mut entry, a, Some("iqn.a"));
         assert!(!entry.vouch_for_sessions_of(a.host), "that was an earlier epoch's wait");
+    }
+
+    #[test]
+    fn a_window_on_record_counts_until_a_release_that_ignores_it_has_opened_an_epoch() {
+        let mut entry = on_a_lun();
+        let a = run("a", 1);
+        take_over(&mut entry, a, Some("iqn.a"));
+        let (initiator, portal) = ("iqn.a".into(), "san".into());
+        let window = crate::Window { initiator, portal, group: Some(1), commands: 64 };
+        entry.note_data_session(a, Token { epoch: entry.epoch, connection: 0 }, window, None);
+        entry.claim(a.host);
+        for incarnation in [2, 3] {
+            take_over(&mut entry, run("a", incarnation), Some("iqn.a"));
+            assert!(entry.data_session_of(a.host).is_some());
+        }
+        take_over(&mut entry, run("a", 4), None);
+        assert!(entry.data_session_of(a.host).is_none());
+        take_over(&mut entry, run("a", 5), Some("iqn.a"));
+        assert!(entry.data_session.is_none());
     }
 
     #[test]

@@ -5,6 +5,7 @@ use serde_json::Value;
 use tandem_array::{ArrayAdmin, VolumeUri, initiator_name};
 use tandem_cluster::harness::{Cable, CableFault, Cluster, Fabric, TIMEOUT, wait_until};
 use tandem_guest::{Client, Request};
+use tandem_protocol::Entry;
 
 const ONE_GROUP: [u8; 2] = [1, 1];
 const TWO_GROUPS: [u8; 2] = [1, 2];
@@ -116,7 +117,7 @@ impl Site {
         self.check_that_it_drains_after(|| Ok(()))
     }
 
-    /// An owner takes a vouch for itself only once it has recorded its wait, and only until it next fences.
+    /// An owner takes a vouch for itself only once it has recorded its wait.
     fn vouch_for_h1(&self) -> Result<()> {
         let vouch = ["disk", "vouch", "vm", "--host", "h1"];
         wait_until("the vouch", || self.cluster.run(&vouch).is_ok() && !self.waits_for_sessions())
@@ -249,15 +250,21 @@ fn widen(site: &Site) -> Result<()> {
     site.fabric.change_windows(1, 256)
 }
 
+fn replace_the_list_in_use(site: &Site) -> Result<()> {
+    let session = site.cluster.entry("vm")?.data_session.context("no session")?;
+    site.fabric.replace_access_list(1, &session.window.initiator)
+}
+
 fn wait_until_status_says(site: &Site, text: &str) -> Result<()> {
     wait_until(text, || site.cluster.status().is_ok_and(|it| it.to_string().contains(text)))
 }
 
-/// The source sees its socket close when the stall ends, so no operator is needed.
+/// The source sees its socket close when the stall ends, but a proxy could have done that.
 fn check_that_a_migration_passes_the_wait_on(site: &Site) -> Result<()> {
     site.cluster.run(&["disk", "migrate", "vm", "--to", "h2"])?;
     site.cluster.run(&["disk", "migrate", "vm", "--finish"])?;
-    site.check_that_the_guests_write_is_kept("h2")
+    site.check_that_destage_waits("h2")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
 }
 
 #[test]
@@ -265,7 +272,9 @@ fn destage_waits_for_a_stalled_session_that_lio_itself_is_closing() -> Result<()
     let site = with_a_hidden_session(widen)?;
     site.check_that_destage_waits("h1")?;
     wait_until_status_says(&site, "still holds a connection")?;
-    site.check_that_it_drains_after(|| Ok(()))
+    site.cables[1].fail(CableFault::Closed)?;
+    wait_until_status_says(&site, "from 64 to 256")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
 }
 
 #[test]
@@ -276,12 +285,10 @@ fn a_migrations_destination_waits_for_a_session_that_lio_hides() -> Result<()> {
 #[test]
 fn a_source_tells_its_destination_of_a_session_that_lio_hides_with_its_window_unchanged()
 -> Result<()> {
-    let session = |site: &Site| site.cluster.entry("vm")?.data_session.context("no session");
-    let replace =
-        |site: &Site| site.fabric.replace_access_list(1, &session(site)?.window.initiator);
-    let site = with_a_hidden_session(replace)?;
+    let site = with_a_hidden_session(replace_the_list_in_use)?;
     site.check_that_destage_waits("h1")?;
-    wait_until("h1 to see that", || session(&site).is_ok_and(|it| it.is_hidden))?;
+    let is_hidden = |entry: Entry| entry.data_session.is_some_and(|it| it.is_hidden);
+    wait_until("h1 to see that", || site.cluster.entry("vm").is_ok_and(is_hidden))?;
     check_that_a_migration_passes_the_wait_on(&site)
 }
 
@@ -298,6 +305,21 @@ fn a_successor_waits_for_a_killed_owners_session_that_lio_hides() -> Result<()> 
 }
 
 #[test]
+fn a_successor_waits_for_a_killed_owners_session_whose_access_list_lio_has_replaced() -> Result<()>
+{
+    let replace = |site: &Site| {
+        site.cluster.pause("h1")?;
+        replace_the_list_in_use(site)?;
+        site.fabric.wait_for_a_closing_connection()?;
+        site.cluster.kill("h1")
+    };
+    let site = with_a_hidden_session(replace)?;
+    site.check_that_destage_waits("h2")?;
+    wait_until_status_says(&site, "has lost the LUN's reservation")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
+#[test]
 fn a_restarted_owner_waits_for_its_session_that_lio_hides() -> Result<()> {
     let site = with_a_hidden_session(|site| widen(site).and(site.cluster.kill("h1")))?;
     site.cluster.start("h1")?;
@@ -310,6 +332,7 @@ fn a_change_of_lios_window_that_its_owner_has_outlived_holds_up_no_fail_over() -
     let site = Site::new(ONE_GROUP, "write-through", |fabric| fabric.admit_only(1, &names))?;
     let mut guest = site.connect("h1")?;
     guest.write(0, &[2; 512])?;
+    site.cluster.drain("vm")?;
     widen(&site)?;
     let lists = Fabric::portal_group(1) + "/acls/*/cmdsn_depth";
     site.fabric.wait_for(&format!("! grep -qx 64 {lists}"))?;

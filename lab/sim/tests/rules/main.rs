@@ -295,6 +295,10 @@ needed! {
         EndSessionsFirst, a_sources_held_write_outlasts_the_reservation => OneOwner;
     a_write_that_lio_hides_lands_on_a_successors_data:
         DoubtHiddenSession, lio_hides_a_dead_owners_write => OneOwner;
+    a_write_through_an_unrecorded_session_of_lio_lands_on_a_successors_data:
+        RecordSessionFirst, lio_hides_a_write_that_was_sent_without_the_registry => OneOwner;
+    a_write_whose_access_list_lio_has_replaced_lands_on_a_successors_data:
+        DoubtLostFence, lio_replaces_a_dead_owners_access_list => OneOwner;
     a_ceph_client_that_is_not_blocklisted_destages_old_over_new: BlocklistHolder, random_run => OneOwner;
     a_write_in_flight_outlasts_a_handover_on_ceph: LetGoOnlyWhenQuiet, random_run => OneOwner;
     an_osd_with_an_old_map_takes_an_old_write: FetchLatestMap, random_run => OneOwner;

@@ -662,21 +662,45 @@ pub fn a_sources_held_write_outlasts_the_reservation(seed: u64) -> Verdict {
 
 /// A change of the command window has LIO close a dead owner's session, whose write is stalled in the drive.
 pub fn lio_hides_a_dead_owners_write(seed: u64) -> Verdict {
+    lose_a_hidden_sessions_owner(seed, |_| Ok(()), |world| world.change_window_in_use(DISK, 256))
+}
+
+/// The same, after the owner has reconnected under its other name while it could not reach the registry.
+pub fn lio_hides_a_write_that_was_sent_without_the_registry(seed: u64) -> Verdict {
+    let reconnect = |world: &mut World| {
+        world.inject(Fault::RegistryCut(OWNER));
+        world.hide_sessions(DISK);
+        world.write(OWNER, DISK, 8..16)?;
+        world.run_for(secs(10))
+    };
+    lose_a_hidden_sessions_owner(seed, reconnect, |world| world.change_window_in_use(DISK, 256))
+}
+
+/// The same, but the session is hidden because its access list is deleted, and the window stays.
+pub fn lio_replaces_a_dead_owners_access_list(seed: u64) -> Verdict {
+    lose_a_hidden_sessions_owner(seed, |_| Ok(()), |world| world.replace_access_list(DISK))
+}
+
+fn lose_a_hidden_sessions_owner(
+    seed: u64,
+    prepare: fn(&mut World) -> Verdict,
+    hide: fn(&mut World),
+) -> Verdict {
     let (mut layout, heir) = (Layout::plain(3), Node(1));
     layout.disks[0].put_on_a_lun();
-    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(2));
     let mut world = World::new(layout, seed);
     world.grant_window(DISK, 64);
     world.attach(OWNER, DISK)?;
     world.write(OWNER, DISK, 0..8)?;
     world.require(OWNER, Command::Drain(DISK))?;
+    world.run_for(secs(1))?;
+    prepare(&mut world)?;
     world.write(OWNER, DISK, 0..8)?;
     world.run_for(secs(1))?;
     world.inject(Fault::ArrayStalls(OWNER));
-    world.command(OWNER, Command::Drain(DISK));
-    world.run_for(ms(200))?;
-    world.grant_window(DISK, 256);
-    world.hide_sessions(DISK);
+    world.run_for(secs(4))?;
+    hide(&mut world);
     world.inject(Fault::Down(OWNER));
     world.attach(heir, DISK)?;
     world.write(heir, DISK, 0..8)?;

@@ -29,18 +29,23 @@ impl OldSession {
         self.own.as_ref().map_or(Socket::Gone, |it| it.socket())
     }
 
+    /// Whether LIO may still have this session's write.
+    pub(in crate::iscsi) fn is_in_doubt(&self) -> bool {
+        self.socket() != Socket::Gone
+    }
+
     /// Whether any login that ends `later`, which was closed at this time, leaves nothing of this session either.
     pub(in crate::iscsi) fn is_ended_with(&self, later: &SessionState, closed_at: Instant) -> bool {
         self.nexus == later.nexus
             && self.since <= closed_at
-            && self.socket() == Socket::Gone
+            && !self.is_in_doubt()
             && self.own.iter().all(|it| it.portal_group() == later.portal_group())
     }
 }
 
 impl Endings {
-    /// Comes after a login under the session's name. It succeeds once the target has closed the connection, as it does at
-    /// once when a login has ended the session. If the socket has broken, the window decides.
+    /// Comes after a login under the session's name. The target closes the connection at once if that login has ended
+    /// the session. After a close the window decides.
     pub(super) async fn check_closed(
         &self,
         lun: &Lun,
@@ -56,7 +61,7 @@ impl Endings {
         );
         match own.socket() {
             Socket::Gone => Ok(()),
-            Socket::Broken => self.compare_windows(lun, old, own_portal).await,
+            Socket::Closed => self.compare_windows(lun, old, own_portal).await,
             Socket::OpenOnWorkingPath => Err(Fault::HiddenSession(held)),
             Socket::Open | Socket::OpenOnHungPath => Err(Fault::Lost(held)),
         }

@@ -5,8 +5,8 @@
 //!
 //! LIO's fence passes over a stalled write whose connection is closing. A login under the session's name waits for that
 //! write, but only in the session's own portal group, and only if LIO admits it. LIO also skips a session that it is
-//! closing by itself, and then only the old socket shows the write: LIO closes it after the last command has ended.
-//! If that socket is lost, the session's [command window](super::window) shows whether LIO can be closing it.
+//! closing by itself. A socket that stays open shows such a session, but a close proves nothing, since it may not be LIO's.
+//! The session's [command window](super::window) then shows whether LIO can be closing it.
 //!
 //! Nothing here knows the time. See journal/bugs/closed-connection-escapes-the-fence.md.
 
@@ -32,10 +32,10 @@ pub(super) enum Outcome {
 /// This host's end of the old session's connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::iscsi) enum Socket {
-    /// The target has closed it, or the session needs it no more, or was another process's.
+    /// The session is known to have ended or to hold no write, or was another process's.
     Gone,
-    /// It has broken without a word from the target.
-    Broken,
+    /// It has been closed, or has broken. A proxy or a firewall can do that while the target keeps the session.
+    Closed,
     /// It is open, and its portal has not been tried since.
     Open,
     /// It is open although its portal answers, so the target still has the session.
@@ -80,7 +80,7 @@ pub(super) fn verdict(
         (Kind::Other, false, _) if has(Outcome::Refused) => Verdict::WriteBehindFence,
         (_, false, _) => Verdict::WaitForLogin,
         (Kind::Lio { .. }, true, Socket::Gone) => Verdict::Write,
-        (Kind::Lio { .. }, true, Socket::Broken | Socket::OpenOnHungPath) => {
+        (Kind::Lio { .. }, true, Socket::Closed | Socket::OpenOnHungPath) => {
             Verdict::CompareWindows
         }
         (Kind::Lio { .. }, true, Socket::Open | Socket::OpenOnWorkingPath) => {
@@ -129,7 +129,7 @@ mod tests {
             ("the path is untried", ONE_GROUP, A1, Open, &[(B1, Admitted)], WaitForSocket),
             ("LIO is closing it", ONE_GROUP, A1, OpenOnWorkingPath, &[(A1, Admitted)], WaitForSocket),
             ("a hung path", ONE_GROUP, A1, OpenOnHungPath, &[(B1, Admitted)], CompareWindows),
-            ("a path that has died", ONE_GROUP, A1, Broken, &[(B1, Admitted)], CompareWindows),
+            ("a path that has died or closed", ONE_GROUP, A1, Closed, &[(B1, Admitted)], CompareWindows),
             ("a hung path alone", ONE_GROUP, A1, OpenOnHungPath, &[(B1, Unanswered)], WaitForLogin),
 
             ("its own portal", GROUPS, A, Gone, &[(A1, Admitted)], Write),
@@ -151,7 +151,7 @@ mod tests {
         let places = [A, A1, A2, B, B1, B2];
         let logins = places.map(|at| [Admitted, Refused, Unanswered].map(|it| (at, it))).concat();
         for kind in [OTHER, ONE_GROUP, GROUPS] {
-            for socket in [Gone, Broken, Open, OpenOnWorkingPath, OpenOnHungPath] {
+            for socket in [Gone, Closed, Open, OpenOnWorkingPath, OpenOnHungPath] {
                 for (session, first) in
                     places.iter().flat_map(|at| logins.iter().map(|it| (*at, *it)))
                 {

@@ -1,4 +1,4 @@
-//! Telling whether LIO may hide a session whose socket is lost.
+//! Telling whether LIO may hide a session whose socket is closed or lost.
 //!
 //! A change of an access list's `cmdsn_depth` sets the new window, and then closes the list's sessions, which hides them
 //! from every login. The change holds its portal group's lock until their last command has ended, so nobody can undo it

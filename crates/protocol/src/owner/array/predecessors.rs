@@ -5,15 +5,16 @@
 //! do not wait, so the disk is served meanwhile. Nobody leaves the entry's list here: `disk/sessions.rs` sees to that.
 //!
 //! The array's client judges whether a session has ended. If it never can, `disk vouch` ends the wait. On LIO it needs the
-//! entry's [`DataSession`](crate::DataSession) for that, which each owner replaces before it writes.
+//! entry's [`DataSession`](crate::DataSession) for that, which [`super::data_session`] keeps.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use tandem_log::HostId;
 
+use super::data_session::Recorder;
 use super::{Backoff, FencedVolume};
 use crate::owner::Claim;
 use crate::rules::{Rule, holds};
@@ -24,9 +25,8 @@ use crate::{ArrayError, ArrayOp, Entry, Identity, SessionsOf, Token, Urgency, Wi
 /// How long a write waits for a host that gave the disk up to leave the list by itself. Ending its sessions
 /// makes its other LUNs fence again.
 const GRACE: Duration = Duration::from_secs(2);
-/// How long a write waits for the entry to name its session. A running disk must outlast an outage of the registry, so
-/// the write then goes on, and the entry follows when it can.
-const WAIT_FOR_REGISTRY: Duration = Duration::from_secs(2);
+/// How long a shutdown waits for the array's answers, so that the entry can forget the session.
+const WAIT_FOR_ANSWERS: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Predecessors {
@@ -40,6 +40,7 @@ pub(super) struct Predecessors {
     failure: RefCell<Option<String>>,
     /// That of the present token's session, if the target is LIO.
     window: RefCell<Option<Window>>,
+    pub(super) recorder: Recorder,
     /// How many writes of data under `ended_for` the array has not answered.
     pub(super) unanswered: Cell<u64>,
     /// The entry may no longer name this claim's session, so no more data may be written.
@@ -75,17 +76,16 @@ impl Predecessors {
     pub(super) fn note_answer(&self, token: Token) {
         if self.ended_for.get() == Some(token) {
             self.unanswered.update(|count| count - 1);
+            if self.is_shut.get() {
+                self.changed.notify();
+            }
         }
     }
 
-    /// Takes the answer to a fence. If the entry has another window for this host, that is replaced even if nothing is
-    /// written. Otherwise a change of the window would hold up the disk's next owner, however long ago it had ended.
-    pub(super) fn note_window(&self, claim: &Claim, window: Option<Window>) {
-        let me = claim.node().me;
-        let is_outdated = |window| {
-            claim.entry().data_session_of(me.host).is_some_and(|it| !it.stands_for(me, window))
-        };
-        if window.as_ref().is_some_and(is_outdated) {
+    /// Takes the answer to a fence. A window is recorded at once, even if nothing is written: the registry may be away
+    /// at the first write, and an outdated window would hold up the disk's next owner.
+    pub(super) fn note_window(&self, window: Option<Window>) {
+        if window.is_some() {
             self.hold_up_a_write.set(true);
             self.changed.notify();
         }
@@ -114,7 +114,13 @@ impl FencedVolume {
     }
 
     /// Ends the sessions that hold up a write, for as long as the claim lasts.
-    pub async fn end_sessions_before_writes(
+    pub async fn end_sessions_before_writes(&self, claim: &Claim, former: FormerOwners) {
+        let is_shut = || self.connection.predecessors.is_shut.get();
+        let record = self.keep_recording_sessions(claim, is_shut);
+        join(self.keep_ending_sessions(claim, former), record).await;
+    }
+
+    async fn keep_ending_sessions(
         &self,
         claim: &Claim,
         FormerOwners { mut named, silent }: FormerOwners,
@@ -129,28 +135,38 @@ impl FencedVolume {
             .await;
             let token = self.end_before_writing(claim, Awaited::EarlierTokens).await;
             let window = predecessors.window.borrow().clone();
-            if let Some(window) = window.clone().filter(|_| token == self.token(claim)) {
-                record_data_session(claim, token, window).await;
+            if let Some(window) = window
+                && !self.outwait_record(claim, token, window, &predecessors.failure).await
+            {
+                continue;
             }
             if predecessors.ended_for.replace(Some(token)) != Some(token) {
                 predecessors.unanswered.set(0);
             }
             predecessors.failure.take();
-            // A fence that has come meanwhile may have brought another window.
-            predecessors.hold_up_a_write.set(window.is_some() && token != self.token(claim));
+            predecessors.hold_up_a_write.set(false);
             predecessors.changed.notify();
         }
     }
 
-    /// For the swap that closes the epoch at a shutdown. If every write has been answered, it has the entry forget this
-    /// run's session, and the claim writes no more data. The window may then be changed while the host is down.
-    pub fn forget_answered_session(&self, claim: &Claim, entry: &mut Entry) {
+    /// Comes last in a shutdown. On LIO the claim writes no more data, and waits a moment for the answers to what it has sent.
+    pub async fn finish_writing(&self, claim: &Claim) {
         let predecessors = &self.connection.predecessors;
-        let is_answered = predecessors.ended_for.get() == Some(self.token(claim))
-            && predecessors.unanswered.get() == 0;
-        if entry.data_session.take_if(|_| is_answered).is_some() {
+        if predecessors.window.borrow().is_some() {
             predecessors.is_shut.set(true);
+            let answered = predecessors.changed.until(|| predecessors.unanswered.get() == 0);
+            claim.node().clock.within(WAIT_FOR_ANSWERS, answered).await;
         }
+    }
+
+    /// For the swap that closes the epoch after that. If every write has been answered, it has the entry forget this
+    /// run's session. The window may then be changed while the host is down.
+    pub fn forget_answered_session(&self, entry: &mut Entry) {
+        let predecessors = &self.connection.predecessors;
+        let is_answered = predecessors.is_shut.get()
+            && predecessors.ended_for.get().is_some()
+            && predecessors.unanswered.get() == 0;
+        entry.data_session.take_if(|_| is_answered);
     }
 
     pub(super) fn must_wait_for_predecessors(&self, claim: &Claim, request: &ArrayOp) -> bool {
@@ -214,7 +230,11 @@ impl FencedVolume {
             }
             self.fenced().await;
             let token = self.token(claim);
-            let ended = match host == own_host && claim.entry().is_vouched_for(token) {
+            // No data has been written since that wait began, so a fence in between has left nothing to vouch for.
+            let is_of_this_wait =
+                |it: Option<Token>| it > self.connection.predecessors.ended_for.get();
+            let vouched = claim.entry().vouched_wait().filter(|it| it.epoch == token.epoch);
+            let ended = match host == own_host && is_of_this_wait(vouched) {
                 true => end_sessions(claim, [(SessionsOf::Vouched, None)]).await,
                 false => awaited.end(claim).await,
             };
@@ -223,7 +243,8 @@ impl FencedVolume {
                 let me = claim.node().me;
                 note_in_entry(claim, move |entry| entry.note_hidden_session(me, token));
             }
-            if host == own_host && noted.replace(token) != Some(token) {
+            if host == own_host && !is_of_this_wait(noted) {
+                noted = Some(token);
                 // An owner never leaves the entry's list, so the operator needs something else to vouch for.
                 note_in_entry(claim, move |entry| entry.note_session_wait(token));
             }
@@ -265,14 +286,6 @@ async fn end_sessions(
         claim.node().end_sessions(volume.clone(), whose, lost_portal).await?;
     }
     Ok(())
-}
-
-async fn record_data_session(claim: &Claim, token: Token, window: Window) {
-    let (me, noted) = (claim.node().me, window.clone());
-    note_in_entry(claim, move |entry| entry.note_data_session(me, token, noted.clone()));
-    let is_recorded =
-        || claim.entry().data_session.as_ref().is_some_and(|it| it.stands_for(me, &window));
-    claim.node().clock.within(WAIT_FOR_REGISTRY, claim.disk().changed.until(is_recorded)).await;
 }
 
 /// Changes the entry in the background, since the registry may be away.

@@ -10,8 +10,13 @@ use crate::world::agenda::{Agenda, Step};
 use crate::world::{Fault, Process};
 use crate::{Node, World};
 
-pub(super) fn window(commands: u32) -> Window {
-    Window { initiator: "iqn.sim".into(), portal: "san".into(), group: Some(1), commands }
+/// A host's two initiator names on LIO. Each fence changes from one to the other.
+const NAMES: [&str; 2] = ["iqn.sim", "iqn.sim.second"];
+
+pub(super) fn window(windows: [u32; 2], token: Token) -> Window {
+    let side = token.connection as usize % 2;
+    let (initiator, commands) = (NAMES[side].into(), windows[side]);
+    Window { initiator, portal: "san".into(), group: Some(1), commands }
 }
 
 impl Array {
@@ -32,7 +37,9 @@ impl Array {
         // A host spares its own present session.
         let (node, only, below) = match whose {
             SessionsOf::Hidden(old) => {
-                let is_unchanged = self.volume(disk).window == Some(old.commands);
+                let side = usize::from(old.initiator == NAMES[1]);
+                let is_unchanged =
+                    self.volume(disk).windows.map(|it| it[side]) == Some(old.commands);
                 let changed = || ArrayError::Broken("the window has changed".into());
                 return answer(is_unchanged.then(Default::default).ok_or_else(changed), agenda);
             }
@@ -96,7 +103,23 @@ impl World {
 
     /// The LUN's target is LIO, and grants this command window to new sessions.
     pub fn grant_window(&mut self, disk: DiskId, commands: u32) {
-        self.array.volume(disk).window = Some(commands);
+        self.array.volume(disk).windows = Some([commands; 2]);
+    }
+
+    /// Changes the window of the one access list through which the LUN was last fenced.
+    pub fn change_window_in_use(&mut self, disk: DiskId, commands: u32) {
+        let volume = self.array.volume(disk);
+        volume
+            .windows
+            .iter_mut()
+            .for_each(|it| it[volume.fence.connection as usize % 2] = commands);
+        self.hide_sessions(disk);
+    }
+
+    /// Deletes that access list, which drops the reservation. LIO generates another with the same window.
+    pub fn replace_access_list(&mut self, disk: DiskId) {
+        self.array.volume(disk).has_lost_its_holder = true;
+        self.hide_sessions(disk);
     }
 
     /// LIO closes the LUN's sessions by itself. Their writes stay in its drive until [`Self::end_hidden_sessions`].
@@ -107,6 +130,11 @@ impl World {
             self.array.hidden.push(write);
         }
         self.array.disconnect(&mut self.agenda, |(it, _), _| it == disk);
+    }
+
+    /// Those writes end without landing.
+    pub fn forget_hidden_sessions(&mut self) {
+        self.array.hidden.clear();
     }
 
     /// Lets those writes land, and returns how many there were.
