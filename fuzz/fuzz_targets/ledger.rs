@@ -42,7 +42,7 @@ impl Frame {
             let truth = match record {
                 Record::Disk => disk(),
                 Record::DiskWithPassword => {
-                    disk().replace(r#""uri":"""#, r#""uri":"iscsi://u%{encrypted}p@san/iqn.x/1""#)
+                    disk().replace(r#""uri":"""#, r#""uri":"iscsi://u%{encrypted}ppppppppppppppppppppppp@san/iqn.x/1""#)
                 }
                 Record::Freeze => r#"{"frozen_until":1}"#.into(),
                 Record::Departures => r#"{"former_clusters":[3]}"#.into(),

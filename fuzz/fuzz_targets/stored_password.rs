@@ -18,7 +18,8 @@ libfuzzer_sys::fuzz_target!(|input: (u64, &str, &str)| {
     assert_eq!(stored.place(), volume.place());
     match stored.encrypted_password() {
         Some(ciphertext) => assert_eq!(KEY.decrypt(disk, ciphertext).as_deref(), Some(password)),
-        None => assert_eq!(stored, volume),
+        // No URI with an empty password is accepted.
+        None => assert!(stored == volume || password.is_empty()),
     }
     assert_eq!(stored.with_password(password), volume.with_password(password));
 });

@@ -113,3 +113,17 @@ fn a_recovery_asks_for_a_password_that_no_host_can_decrypt() -> Result<()> {
     check_data(&cluster)?;
     check_flash(&cluster)
 }
+
+#[test]
+fn a_password_that_begins_like_an_encrypted_one_is_encrypted_or_refused() -> Result<()> {
+    let (mut san, cluster) = dirty_disk(1)?;
+    san.restart_with_password("{encrypted}abcdefghijklmnopqrstuvw")?;
+    ensure!(add(&san, &cluster).is_err_and(|it| it.to_string().contains("could not be kept off")));
+    san.restart_with_password(&format!("{{encrypted}}{SECOND_PASSWORD}"))?;
+    add(&san, &cluster)?;
+    check_flash(&cluster)?;
+    restart(&cluster, &[], true)?;
+    recover(&cluster)?;
+    check_data(&cluster)?;
+    check_flash(&cluster)
+}

@@ -7,6 +7,8 @@ use super::{Scheme, Volume};
 
 /// Begins a password that is encrypted.
 const ENCRYPTED: &str = "{encrypted}";
+/// One byte and a tag of 16, in Base64.
+const SHORTEST_CIPHERTEXT: usize = 23;
 
 /// The parts of `iscsi://USER%PASSWORD@PLACE`.
 struct Login<'a> {
@@ -24,15 +26,22 @@ impl<'a> Login<'a> {
     }
 }
 
+/// The ciphertext in a password that is encrypted. A password that merely begins like one is clear.
+fn ciphertext_in(password: &str) -> Option<&str> {
+    let is_base64 = |it: u8| it.is_ascii_alphanumeric() || b"-_".contains(&it);
+    let rest = password.strip_prefix(ENCRYPTED)?;
+    (rest.len() >= SHORTEST_CIPHERTEXT && rest.bytes().all(is_base64)).then_some(rest)
+}
+
 /// The password in a URI, unless it has none or that is encrypted.
 pub(crate) fn clear_password(uri: &str) -> Option<&str> {
-    Some(Login::of(uri)?.password).filter(|it| !it.starts_with(ENCRYPTED))
+    Some(Login::of(uri)?.password).filter(|it| ciphertext_in(it).is_none())
 }
 
 impl Volume {
     /// Its password's ciphertext, if the entry is from a ledger whose host could not decrypt that.
     pub fn encrypted_password(&self) -> Option<&str> {
-        Login::of(&self.uri)?.password.strip_prefix(ENCRYPTED)
+        ciphertext_in(Login::of(&self.uri)?.password)
     }
 
     /// The same volume with another password, if it has one at all.
@@ -43,7 +52,7 @@ impl Volume {
         Self { uri, ..self.clone() }
     }
 
-    /// The same with a password that is encrypted. The ciphertext must have no `@`.
+    /// The same with a password that is encrypted. The ciphertext must be URL-safe Base64.
     pub fn with_encrypted_password(&self, ciphertext: &str) -> Self {
         self.with_password(&format!("{ENCRYPTED}{ciphertext}"))
     }
@@ -72,6 +81,8 @@ impl Volume {
 mod tests {
     use super::*;
 
+    const XYZ: &str = "xyz-xyz_xyz-xyz_xyz-xyz";
+
     fn volume(uri: &str) -> Volume {
         Volume { uri: uri.into(), identity: None, journal_bytes: 0 }
     }
@@ -80,24 +91,34 @@ mod tests {
     fn a_password_may_hold_any_character() {
         let clear = volume("iscsi://vm%a@b%c?\"/@san/iqn.x/1?mark=9");
         assert_eq!(clear_password(&clear.uri), Some("a@b%c?\"/"));
-        let stored = clear.with_encrypted_password("xyz");
-        assert_eq!(stored.uri, "iscsi://vm%{encrypted}xyz@san/iqn.x/1?mark=9");
-        assert_eq!((clear_password(&stored.uri), stored.encrypted_password()), (None, Some("xyz")));
+        let stored = clear.with_encrypted_password(XYZ);
+        assert_eq!(stored.uri, format!("iscsi://vm%{{encrypted}}{XYZ}@san/iqn.x/1?mark=9"));
+        assert_eq!((clear_password(&stored.uri), stored.encrypted_password()), (None, Some(XYZ)));
         assert_eq!(stored.with_password("a@b%c?\"/"), clear);
+    }
+
+    #[test]
+    fn a_password_that_only_begins_like_an_encrypted_one_is_clear() {
+        for rest in ["", "s3cret", &XYZ[1..], &format!("{XYZ}!")] {
+            let password = format!("{ENCRYPTED}{rest}");
+            let volume = volume(&format!("iscsi://vm%{password}@san/iqn.x/1"));
+            assert_eq!(clear_password(&volume.uri), Some(&*password));
+            assert_eq!(volume.encrypted_password(), None);
+        }
     }
 
     #[test]
     fn other_uris_have_no_password() {
         for uri in ["", "iscsi://san/iqn.x/1", "rbd://pool/image?conf=/a%b@c"] {
             assert_eq!(clear_password(uri), None);
-            assert_eq!(volume(uri).with_encrypted_password("xyz").uri, uri);
+            assert_eq!(volume(uri).with_encrypted_password(XYZ).uri, uri);
         }
     }
 
     #[test]
     fn an_encrypted_password_matches_any_but_hides_no_other_difference() {
         let clear = volume("iscsi://vm%one@san/iqn.x/1");
-        let stored = clear.with_encrypted_password("xyz");
+        let stored = clear.with_encrypted_password(XYZ);
         assert!(stored.may_be(&clear) && clear.may_be(&stored));
         assert!(!clear.may_be(&clear.with_password("two")));
         for other in ["iscsi://db%one@san/iqn.x/1", "iscsi://vm%one@san/iqn.x/2"] {
@@ -107,8 +128,8 @@ mod tests {
 
     #[test]
     fn only_the_same_users_password_is_borrowed() {
-        let mut stored = volume("iscsi://vm%{encrypted}xyz@san/iqn.x/1");
-        for other in ["db%one", "vm%{encrypted}abc", "vm%two", "vm%three"] {
+        let mut stored = volume("iscsi://vm%one@san/iqn.x/1").with_encrypted_password(XYZ);
+        for other in ["db%one", &format!("vm%{ENCRYPTED}a{XYZ}"), "vm%two", "vm%three"] {
             stored.borrow_password(&volume(&format!("iscsi://{other}@old/iqn.x/1")));
         }
         assert_eq!(stored.uri, "iscsi://vm%two@san/iqn.x/1");

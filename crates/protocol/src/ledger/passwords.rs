@@ -16,7 +16,7 @@ const URI_FIELD: &str = r#""uri":"iscsi://"#;
 
 /// Encrypts under a key that is not on the host's flash.
 pub trait PasswordCipher: Send + Sync {
-    /// The result has no `@`.
+    /// The result is URL-safe Base64, of 23 characters or more.
     fn encrypt(&self, disk: DiskId, password: &str) -> String;
 
     /// `None` unless this key has made `ciphertext`, for this disk.

@@ -15,16 +15,16 @@ const GEOMETRY: Geometry =
 const SECRET: &str = "s3cret";
 const DISKS: u64 = 5;
 
-/// Writes a password backwards, after the key's name.
+/// Writes a password backwards, after the key's name, and pads it.
 struct Key(char);
 
 impl PasswordCipher for Key {
     fn encrypt(&self, _: DiskId, password: &str) -> String {
-        password.chars().chain([self.0]).rev().collect()
+        format!("{:-<23}", String::from_iter(password.chars().chain([self.0]).rev()))
     }
 
     fn decrypt(&self, _: DiskId, ciphertext: &str) -> Option<String> {
-        Some(ciphertext.strip_prefix(self.0)?.chars().rev().collect())
+        Some(ciphertext.strip_prefix(self.0)?.trim_end_matches('-').chars().rev().collect())
     }
 }
 
