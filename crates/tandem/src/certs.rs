@@ -68,7 +68,8 @@ pub fn run(global: &Global, Args { command }: Args) -> anyhow::Result<()> {
 pub fn describe_revocation(host: HostId, untried: &[Finding]) -> String {
     let untried = describe_untried(untried);
     format!(
-        "{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n{untried}\
+        "{host}'s key is revoked; `tandem host bundle {host}` makes a new one.\n\
+         The backups' key is revoked with it. A backup that cannot read its host's key needs the new backup.crt and backup.key.\n{untried}\
          etcd keeps connections that are open. If the key may be in other hands, restart its members in turn, and then run `tandem certs check`."
     )
 }

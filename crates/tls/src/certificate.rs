@@ -26,6 +26,12 @@ impl Serial {
         Self::hashed(format!("{} {revocations}", role.dns_name()).as_bytes())
     }
 
+    /// What the revocation list has for the backups' key once that has been replaced `generation` times and is
+    /// revoked. The key's own number is on every list, to keep it out of etcd.
+    pub(crate) fn of_backups(generation: usize) -> Self {
+        Self::hashed(format!("{} {generation}", Role::Backup.dns_name()).as_bytes())
+    }
+
     /// One that no key has, and that stands for these, in whatever order they are.
     pub(crate) fn digest(serials: &[Self]) -> Self {
         let mut sorted: Vec<_> = serials.iter().map(|it| &it.0[..]).collect();
@@ -47,6 +53,8 @@ pub struct Certificate {
     pub(crate) der: CertificateDer<'static>,
     pub(crate) role: Option<Role>,
     pub(crate) serial: Serial,
+    /// How many backups' keys were revoked before this one. It is 0 for every other role.
+    pub(crate) generation: usize,
     pub(crate) public_key: Vec<u8>,
     pub(crate) expires_at: SystemTime,
     subject: Vec<u8>,
@@ -57,7 +65,9 @@ impl Certificate {
     pub(crate) fn parse(der: &CertificateDer<'_>) -> Result<Self, String> {
         let (_, parsed) = X509Certificate::from_der(der).map_err(|error| error.to_string())?;
         let expiry = parsed.validity().not_after.timestamp().try_into().unwrap_or(0);
+        let mut units = parsed.subject().iter_organizational_unit();
         Ok(Self {
+            generation: units.find_map(|it| it.as_str().ok()?.parse().ok()).unwrap_or(0),
             der: der.clone().into_owned(),
             role: Role::of_certificate(der),
             serial: Serial(parsed.raw_serial().to_vec()),

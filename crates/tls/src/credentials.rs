@@ -18,7 +18,7 @@ use tokio::sync::watch;
 
 use crate::files::{read, read_certificates};
 use crate::verifier::LeafOnly;
-use crate::{Certificate, PemPaths, RevocationList, Role, TlsError};
+use crate::{Certificate, PemPaths, RevocationList, Role, Serial, TlsError};
 
 /// How often a daemon looks at its files.
 const RELOAD_PERIOD: Duration = Duration::from_millis(500);
@@ -65,8 +65,13 @@ impl Contents {
     }
 
     fn revokes(&self, certificate: &Certificate) -> bool {
-        matches!(certificate.role, Some(Role::Host(_)))
-            && self.revoked.contains(&certificate.serial)
+        match certificate.role {
+            Some(Role::Host(_)) => self.revoked.contains(&certificate.serial),
+            Some(Role::Backup) => {
+                self.revoked.contains(&Serial::of_backups(certificate.generation))
+            }
+            _ => false,
+        }
     }
 
     fn load(self) -> Result<Loaded, TlsError> {

@@ -2,8 +2,8 @@
 //!
 //! It is an ordinary X.509 revocation list, so that etcd can read it. etcd refuses every serial
 //! number on it, and those of the monitor and the test array are there from the start. Tandem's own
-//! ports apply it to hosts only. The authority signs it, so it can travel by way of etcd, which any
-//! host can write.
+//! ports apply it only to hosts and to the backups' key. The authority signs it, so it can travel by
+//! way of etcd, which any host can write.
 //!
 //! One list never takes the place of another: the two are merged. Nearly always one of them has all
 //! that the other has. But two copies of the authority's folder can each revoke a key, and both

@@ -65,9 +65,14 @@ impl Thief {
 
     /// The status of the answer, or `None` if the host hangs up.
     fn post(&self, to: &str, path: &str) -> Result<Option<u16>> {
+        self.send(to, path, "")
+    }
+
+    fn send(&self, to: &str, path: &str, body: &str) -> Result<Option<u16>> {
         let mut stream = self.connect(&self.config.host(host(to))?.admin, Role::Host(host(to)))?;
         let mut line = [0; 12];
-        let asked = write!(stream, "POST {path} HTTP/1.1\r\nHost: h\r\n\r\n");
+        let head = format!("POST {path} HTTP/1.1\r\nHost: h\r\nContent-Length: {}", body.len());
+        let asked = write!(stream, "{head}\r\n\r\n{body}");
         let answered = asked.and_then(|()| stream.read_exact(&mut line)).ok();
         Ok(answered.map(|()| String::from_utf8_lossy(&line[9..]).parse()).transpose()?)
     }
@@ -697,4 +702,46 @@ fn the_authority_is_replaced_under_a_running_guest_with_no_daemon_restarted() ->
         thief?.trusting(&cluster.dir().join("certs/ca.crt"))?.assert_powerless()?;
     }
     Thief::of(&cluster, Role::Monitor)?.assert_powerless()
+}
+
+#[test]
+fn the_backups_key_ends_with_any_host_and_backups_go_on_with_their_hosts_key() -> Result<()> {
+    let cluster = cluster()?;
+    cluster.attach("vm", "h1")?;
+    let config = cluster.unpack_bundle("h1")?;
+    let (certs, folder) = (config.with_file_name("certs"), cluster.dir().join("backups"));
+    let first = Thief::of(&cluster, Role::Backup)?;
+    for path in [first.key.paths().cert, first.key.paths().key] {
+        fs::copy(&path, certs.join(path.file_name().context("a name")?))?;
+    }
+    let is_admitted =
+        |it: &Thief| Ok::<_, anyhow::Error>(it.post("h1", "/v1/operations")?.is_some());
+    assert!(is_admitted(&first)?);
+
+    cluster.run(&["certs", "revoke", "h3"])?;
+    let second = Thief::of(&cluster, Role::Backup)?;
+    assert!(!is_admitted(&first)? && is_admitted(&second)? && !second.can_write_etcd()?);
+    cluster.run(&["certs", "revoke", "h3"])?;
+    assert!(is_admitted(&second)?, "a repeat has replaced the key again");
+
+    // A daemon keeps its own folder's list current.
+    fs::copy(RevocationList::path(&first.config.certs), RevocationList::path(&certs))?;
+    let [config, folder] = [&config, &folder].map(|it| it.to_string_lossy());
+    cluster.wait_for_disk("vm", "a mirror", |it| it.holders.len() > 1)?;
+    cluster.run(&["backup", "vm", "--to", &folder, "--config", &config])?;
+    cluster.run(&["disk", "checkpoint", "vm", "--job", "own", "--config", &config])?;
+
+    cluster.run(&["certs", "revoke", "h2"])?;
+    assert!(!is_admitted(&second)?);
+    Ok(())
+}
+
+#[test]
+fn a_hosts_key_may_start_no_operation_but_a_checkpoint_at_that_host() -> Result<()> {
+    let cluster = cluster()?;
+    let h1 = Thief::of(&cluster, Role::Host(host("h1")))?;
+    assert_eq!(h1.post("h2", "/v1/operations")?, Some(403));
+    let removal = r#"{"command": "disk remove", "name": "vm"}"#;
+    assert_eq!(h1.send("h1", "/v1/operations", removal)?, Some(403));
+    Ok(())
 }

@@ -1,7 +1,7 @@
 //! Who may ask for what, and the record of who did.
 //!
 //! Any key of the cluster may `GET`. Everything else takes the admin's, except that a host's key may
-//! do what the libvirt hook needs, and a control plane's or the backups' may start operations.
+//! do what the libvirt hook and a backup need, and a control plane's or the backups' may start operations.
 //!
 //! A daemon that carries out an operation has judged its caller. Another host accepts the operation's
 //! [steps](super::steps) once that daemon has confirmed them, and never on a host's key alone.
@@ -53,7 +53,7 @@ pub(super) async fn guard(
             _ => role,
         };
         request.extensions_mut().insert(role);
-        may_ask(role, request.uri().path()).then_some(request).ok_or_else(forbidden)
+        may_ask(role, daemon.host, request.uri().path()).then_some(request).ok_or_else(forbidden)
     };
     let carry_out = async {
         tracing::info!("asked");
@@ -70,9 +70,11 @@ pub(super) async fn guard(
     carry_out.instrument(change).await
 }
 
-fn may_ask(role: Role, path: &str) -> bool {
+fn may_ask(role: Role, here: HostId, path: &str) -> bool {
     match role {
         Role::Admin => true,
+        // The route allows only checkpoints.
+        Role::Host(host) if path.starts_with("/v1/operations") => host == here,
         // The route judges it, once it has the disk's entry.
         Role::Host(_) => {
             is_disk_command(path) || path.starts_with("/v1/resumptions/") || path == "/v1/starts"

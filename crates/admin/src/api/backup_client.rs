@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
 use tandem_protocol::JobName;
-use tandem_tls::{PemPaths, Role};
+use tandem_tls::{Credentials, PemPaths, Role};
 use tokio::time::sleep;
 
 use super::client::{CallError, HostClient};
@@ -37,24 +37,34 @@ pub(super) struct OperationAnswer {
 }
 
 impl BackupClient {
-    /// Whether the backups' key is the only one on this machine that can make checkpoints.
+    /// Whether this machine can make checkpoints only by asking a host, since it lacks the admin's key.
     pub fn is_needed(config: &Config) -> bool {
-        has_key(config, Role::Backup) && !has_key(config, Role::Admin)
+        !has_key(config, Role::Admin)
     }
 
-    /// Uses the backups' key, or the admin's on a machine without that.
+    /// Uses the backups' key. If that is missing or has been revoked, it uses the admin's or else the host's own.
     pub fn new(config: Config) -> Result<Self> {
-        let role = [Role::Backup, Role::Admin].into_iter().find(|it| has_key(&config, *it));
-        let credentials =
-            config.credentials(role.ok_or_else(|| Error::NoBackupKey(config.certs.clone()))?)?;
+        let backups = has_key(&config, Role::Backup).then(|| config.credentials(Role::Backup));
+        let is_current =
+            |it: &Option<Credentials>| !it.as_ref().is_some_and(Credentials::is_revoked);
+        let own = config.own_role();
+        let credentials = match backups.transpose()?.filter(is_current) {
+            Some(credentials) => credentials,
+            None => {
+                config.credentials(own).map_err(|_| Error::NoBackupKey(config.certs.clone()))?
+            }
+        };
         let client = |(host, it): (&_, &crate::config::HostSection)| HostClient {
             host: *host,
             address: it.admin.clone(),
             credentials: credentials.clone(),
         };
         let mut hosts = Vec::from_iter(config.hosts.iter().map(client));
-        let own = config.own_role();
         hosts.sort_by_key(|it| Role::Host(it.host) != own);
+        // Only its own daemon makes checkpoints for a host's key.
+        if credentials.as_ref().is_some_and(|it| matches!(it.role(), Role::Host(_))) {
+            hosts.truncate(1);
+        }
         Ok(Self { hosts })
     }
 

@@ -103,7 +103,9 @@ pub(super) async fn begin_as(
     let (mut wait, fields) = (wait.span()?, from_json(&body)?);
     let request = Request::from_json(&fields).map_err(malformed)?;
     match request.command.kind() {
-        _ if caller == Role::Backup && !request.command.is_checkpoint() => return Err(forbidden()),
+        _ if !matches!(caller, Role::Admin | Role::Control) && !request.command.is_checkpoint() => {
+            return Err(forbidden());
+        }
         Kind::AdminOnly | Kind::RevokesKey if caller != Role::Admin => return Err(forbidden()),
         Kind::RevokesKey if daemon.credentials.is_some() => {
             let why = "no host can revoke a key: give `keep_key`, and run `tandem certs revoke` where ca.key is kept";

@@ -95,9 +95,12 @@ impl Authority {
             names.push(name.ok_or_else(|| TlsError::Name(address.clone()))?);
         }
         let (paths, serial) = (PemPaths::new(&self.dir, role), self.serial_for(role));
-        let old = self
-            .issued(role)
-            .filter(|it| it.serial == serial && it.is_from(&self.signer.certificate));
+        let generation = if role == Role::Backup { self.backups_generation() } else { 0 };
+        let old = self.issued(role).filter(|it| {
+            it.serial == serial
+                && it.generation == generation
+                && it.is_from(&self.signer.certificate)
+        });
         let kept = old.zip(read_key(&paths.key).ok());
         // Keeping the key means that a crash between the two files leaves a matching pair.
         let key = match kept.filter(|(old, key)| old.public_key == key.public_key_raw()) {
@@ -105,7 +108,8 @@ impl Authority {
             Some((_, key)) => key,
             None => new_key()?,
         };
-        let certificate = self.signer.certify(&key, (role, &serial), addresses, LEAF_DAYS)?;
+        let certificate =
+            self.signer.certify(&key, (role, &serial, generation), addresses, LEAF_DAYS)?;
         write_pair((&paths.key, key.serialize_pem()), (&paths.cert, &certificate))?;
         Ok(paths)
     }
@@ -127,21 +131,30 @@ impl Authority {
         self.add_to_list([])
     }
 
-    /// Revokes every certificate that `host` has been given.
+    /// Revokes every certificate that `host` has been given, and replaces the backups' key, which it may have had.
     ///
     /// It first [learns](Self::learn) the `published` list. A revocation of `host` that was made
     /// elsewhere may have been followed by a new key, which is then the one to revoke.
     pub fn revoke(&mut self, host: HostId, published: &RevocationList) -> Result<(), TlsError> {
         self.learn(published)?;
         if self.is_revoked(host) && !self.may_have_returned(host) {
-            return Ok(());
+            // Release 0.6 revoked a host without the backups' key.
+            self.add_to_list([Serial::of_backups(0)])?;
+        } else {
+            let role = Role::Host(host);
+            // One that release 0.2 issued has a serial number of another kind.
+            let last_issued = self.issued(role).map(|certificate| certificate.serial);
+            let present = [self.serial_for(role), Serial::of_backups(self.backups_generation())];
+            self.add_to_list(present.into_iter().chain(last_issued))?;
+            fs::remove_file(self.note_of(host)).ok();
         }
-        let role = Role::Host(host);
-        // One that release 0.2 issued has a serial number of another kind.
-        let last_issued = self.issued(role).map(|certificate| certificate.serial);
-        self.add_to_list([self.serial_for(role)].into_iter().chain(last_issued))?;
-        fs::remove_file(self.note_of(host)).ok();
-        Ok(())
+        self.issue(Role::Backup, &[]).map(drop)
+    }
+
+    fn backups_generation(&self) -> usize {
+        (0..)
+            .find(|it| !self.revoked.contains(&Serial::of_backups(*it)))
+            .expect("the list is finite")
     }
 
     /// Whether another copy of this folder revoked `host`, and so may have given it a new key.
@@ -204,7 +217,7 @@ impl Authority {
         let key = new_key()?;
         let contents = Contents {
             authorities: self.trusted.clone(),
-            own: signer.certify(&key, (role, serial), machines, 1)?,
+            own: signer.certify(&key, (role, serial, 0), machines, 1)?,
             key: PrivatePkcs8KeyDer::from(key.serialize_der()).into(),
             revoked: RevocationList::default(),
         };
@@ -238,7 +251,7 @@ mod tests {
             let authority = Authority::open(dir.path()).unwrap();
             let paths = authority.issue(Role::Admin, &[]).unwrap();
             let (key, serial) = (read_key(&paths.key).unwrap(), Serial::of(Role::Admin, 0));
-            let aged = authority.signer.certify(&key, (Role::Admin, &serial), &[], days_left);
+            let aged = authority.signer.certify(&key, (Role::Admin, &serial, 0), &[], days_left);
             let aged = aged.unwrap().to_pem();
             fs::write(&paths.cert, &aged).unwrap();
 

@@ -55,12 +55,15 @@ impl Signer {
     pub fn certify(
         &self,
         key: &KeyPair,
-        (role, serial): (Role, &Serial),
+        (role, serial, generation): (Role, &Serial, usize),
         addresses: &[String],
         days: u32,
     ) -> Result<Certificate, TlsError> {
         let mut params = params(&role.dns_name(), [&[role.dns_name()], addresses].concat(), days)?;
         params.serial_number = Some(serial.0.clone().into());
+        if generation > 0 {
+            params.distinguished_name.push(DnType::OrganizationalUnitName, generation.to_string());
+        }
         params.is_ca = IsCa::ExplicitNoCa;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
