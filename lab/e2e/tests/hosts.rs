@@ -548,3 +548,22 @@ fn a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing() -> Result<(
     );
     Ok(())
 }
+
+#[test]
+fn an_evacuated_host_takes_a_disk_only_by_force_until_it_is_resumed() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    cluster.create_disk("new", "16M")?;
+    cluster.run(&["host", "evacuate", "h3"])?;
+    for command in [["attach", "new", "--host"], ["migrate", "vm", "--to"]] {
+        let refusal = cluster.refusal(&[&["disk"], &command[..], &["h3"]].concat())?;
+        assert!(refusal.contains("`tandem host resume`"), "{refusal}");
+    }
+    cluster.run(&["host", "evacuate", "h3"])?;
+
+    cluster.kill("h1")?;
+    cluster.force_attach("vm", "h3")?;
+    let mut guest = Client::connect(&cluster.attach("vm", "h3")?.nbd, TIMEOUT)?;
+    assert!(guest.read(0, 4096)? == BLOCK[..]);
+    cluster.run(&["host", "resume", "h3"])?;
+    cluster.attach("new", "h3").map(drop)
+}

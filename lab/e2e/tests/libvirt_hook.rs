@@ -145,6 +145,18 @@ fn a_guest_cannot_be_started_on_a_second_host() -> Result<()> {
 }
 
 #[test]
+fn a_guest_starts_on_an_evacuated_host_only_if_its_own_is_dead() -> Result<()> {
+    let cluster = running_guest_among(4)?;
+    cluster.run(&["host", "evacuate", "h4"])?;
+    assert!(hook(&cluster, "h1", &END)?);
+    expect_no_boot(&cluster, "h4", "`tandem host resume`")?;
+    assert_disks(&cluster, "h1", None)?;
+    cluster.kill("h1")?;
+    assert_eq!(boot(&cluster, "h4")?, None);
+    assert_disks(&cluster, "h4", None)
+}
+
+#[test]
 fn libvirt_reconnects_to_its_guests_even_with_the_cluster_down() -> Result<()> {
     let cluster = running_guest()?;
     cluster.down()?;

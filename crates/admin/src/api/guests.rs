@@ -188,6 +188,9 @@ impl Daemon {
                 operator.within(PATIENCE, operator.plan_start(self.host, as_planned)).await?;
             let mut is_used_here = false;
             for name in &start.disks {
+                if !plan.iter().any(|it| it.is_force) {
+                    self.check_takes_new_disk(&self.entry_of(name).await?).await?;
+                }
                 is_used_here |= self.is_anothers(name, start).await?;
             }
             if start.purpose == Purpose::Restore {

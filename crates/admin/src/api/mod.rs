@@ -25,6 +25,7 @@ mod reports;
 mod restart;
 mod resumption;
 mod routes;
+mod service;
 mod steps;
 mod takeovers;
 mod trace;

@@ -436,6 +436,10 @@ async fn command(
     {
         return Err(forbidden());
     }
+    let brings_disk = matches!(verb, Verb::Attach | Verb::PrepareMigration) && !overrides.force;
+    if brings_disk {
+        daemon.check_takes_new_disk(&entry).await?;
+    }
     let mut rights = entry.attachment.iter().chain(&entry.migration);
     if matches!(verb, Verb::PrepareMigration)
         && entry.attachment.is_some()
@@ -463,7 +467,12 @@ async fn command(
         daemon.carry_out(as_of(&headers, end), &name, disk).await?;
     }
     let _place = place?;
-    daemon.carry_out(command, &name, disk).await
+    let done = daemon.carry_out(command, &name, disk).await?;
+    // An evacuation may have begun meanwhile, and have ended before the entry changed.
+    if brings_disk {
+        daemon.check_takes_new_disk(&entry).await?;
+    }
+    Ok(done)
 }
 
 fn done(sockets: Option<Sockets>) -> Response {
