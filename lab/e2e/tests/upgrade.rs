@@ -57,9 +57,9 @@ fn a_dirty_cluster_upgrades_under_load_and_can_go_back_until_the_commit() -> Res
                 progress()
             })
         };
-        ensure!(
-            tandem(&cluster, &["upgrade", "commit"]).is_ok() && format(&cluster)? == FORMATS.oldest
-        );
+        let refusal = tandem(&cluster, &["upgrade", "commit"]).err().context("it succeeded")?;
+        ensure!(format!("{refusal:#}").contains("h1, h2, h3"), "{refusal:#}");
+        ensure!(format(&cluster)? == FORMATS.oldest);
         for (tandem, end) in [
             (new, Cluster::stop as fn(&_, &_) -> _),
             (old, Cluster::kill),

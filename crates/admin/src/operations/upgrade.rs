@@ -55,9 +55,14 @@ impl UpgradeView {
         Self { format: *format, readable_by_all, releases, ahead_of_etcd: Vec::new() }
     }
 
-    /// The hosts that cannot read a format which others can.
+    fn newest_of_any_host(&self) -> u16 {
+        self.releases.last().map_or(self.format, ReleaseInUse::newest_format)
+    }
+
+    /// The hosts that cannot read a format which others can, or which this program would commit.
     pub fn laggards(&self) -> Vec<HostId> {
-        let newest = self.releases.last().map_or(0, ReleaseInUse::newest_format);
+        let own = if self.format < FORMATS.newest { FORMATS.newest } else { 0 };
+        let newest = self.newest_of_any_host().max(own);
         let behind = self.releases.iter().filter(|it| it.newest_format() < newest);
         behind.flat_map(|it| it.hosts.iter().copied()).collect()
     }
@@ -83,7 +88,7 @@ impl Operator {
             let seen = self.with_retries(|| self.registry.survey_format()).await?;
             let view = UpgradeView::new(&seen);
             let (to, laggards) = (view.readable_by_all, view.laggards());
-            if to < FORMATS.oldest && laggards.is_empty() {
+            if view.newest_of_any_host() < FORMATS.oldest && to == view.newest_of_any_host() {
                 return Err(tandem_registry::Error::OldFormat(view.format).into());
             }
             if !laggards.is_empty() {
