@@ -31,6 +31,9 @@ pub struct ClusterView {
     pub failing_etcd_members: Vec<String>,
     /// Why etcd takes no changes until `tandem recover` has run, if that is so.
     pub halted: Option<String>,
+    /// Whether that is because it holds no cluster. The problems pass that on.
+    #[serde(skip)]
+    pub is_etcd_empty: bool,
     /// What is wrong, by cause, the most severe first.
     pub problems: Vec<Problem>,
 }

@@ -427,6 +427,7 @@ fn after_a_power_cut_a_busy_disk_goes_on_without_a_host_that_is_excused() -> Res
         ensure!(disk["state"] == "waiting" && disk["waiting_for"] == serde_json::json!(["h3"]));
         Ok(())
     })?;
+    assert!(cluster.run(&["status"])?.contains("`host excuse`"));
     assert!(cluster.json::<serde_json::Value>(&["host", "excuse", "h9"]).is_err());
     cluster.json::<serde_json::Value>(&["host", "excuse", "h3"])?;
     let mut guest = Client::connect(&cluster.attach("d0", "h1")?.nbd, PATIENCE)?;

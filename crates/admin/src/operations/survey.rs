@@ -56,10 +56,11 @@ impl Operator {
         hosts.sort_by_key(|host| (host.name.as_str().len(), host.name));
 
         let mut claims = newest_claims(&answers);
-        let mut halted = None;
+        let (mut halted, mut is_etcd_empty) = (None, false);
         let (mut disks, etcd_trouble): (Vec<_>, _) = match entries {
             Some(Ok((disks, halt))) => {
-                halted = halt;
+                is_etcd_empty = matches!(halt, Some(tandem_registry::Error::NoCluster));
+                halted = halt.map(|it| it.to_string());
                 let view = |entry: &Entry| DiskView::new(entry, claims.remove(&entry.spec.id));
                 let mut views: Vec<_> = disks.iter().map(|disk| &disk.entry).map(view).collect();
                 if halted.is_some() {
@@ -79,7 +80,14 @@ impl Operator {
         };
         disks.sort_by(|a, b| a.name.cmp(&b.name));
         temper_mirrors_forecasts(&mut hosts, &disks);
-        let view = ClusterView { hosts, disks, etcd_trouble, halted, ..ClusterView::default() };
+        let view = ClusterView {
+            hosts,
+            disks,
+            etcd_trouble,
+            halted,
+            is_etcd_empty,
+            ..ClusterView::default()
+        };
         Ok(view.with_problems())
     }
 
@@ -116,7 +124,7 @@ impl Operator {
         let fleet = sleep(POLL).then(|()| self.registry.fleet()).map(|fleet| fleet.ok());
         let (answers, halt) = tokio::join!(self.ask_all(speaker, fleet.shared()), self.halt());
         let claim = newest_claims(&answers).remove(&entry.spec.id);
-        Ok(DiskView::new(&entry, claim).with_halt(halt.as_ref()))
+        Ok(DiskView::new(&entry, claim).with_halt(halt.map(|it| it.to_string()).as_ref()))
     }
 
     /// Even an entry that is not to be believed is shown, since the view says so.
@@ -128,9 +136,9 @@ impl Operator {
     }
 
     /// Why etcd takes no changes, if it answers and says so.
-    async fn halt(&self) -> Option<String> {
+    async fn halt(&self) -> Option<tandem_registry::Error> {
         let cluster = timeout(self.time_limit.get(), self.registry.cluster()).await.ok()?.ok()?;
-        cluster.era().err().map(|error| error.to_string())
+        cluster.era().err()
     }
 
     /// The latency histograms of those of `hosts` that answer.

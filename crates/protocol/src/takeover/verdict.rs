@@ -98,7 +98,7 @@ impl BlockedReason {
                 "data is lost: {what}; `disk attach --force --accept-loss` opens what is left"
             ),
             hosts => format!(
-                "waiting for {}: {what}; start them or mend their flash, or `host retire` one whose flash is gone for good (`host drive remove --force` if only a drive is)",
+                "waiting for {}: {what}; start them or mend their flash, or `host excuse` one that stays off after a power cut. `host retire` cannot be undone, and is only for flash that is gone for good (`host drive remove --force` if only a drive is)",
                 names(hosts)
             ),
         }
