@@ -15,6 +15,8 @@ pub struct Census {
     from: Sector,
     /// It looks at one stripe in so many.
     stride: u64,
+    /// Where the last run of dirty zeros has ended.
+    zeros_until: Option<Sector>,
     count: Count,
 }
 
@@ -27,7 +29,10 @@ pub struct Count {
     write_sectors: u64,
     /// Whether a write may cover a gap of which the cache has nothing.
     bridges: bool,
+    /// The array writes for its data.
     pub writes: u64,
+    /// The runs of zeros that no such write covers. Each takes an operation of its own.
+    pub trims: u64,
     /// The dirty sectors in the sample, and how many unbroken runs they form.
     sectors: u64,
     runs: u64,
@@ -64,11 +69,12 @@ impl Census {
             write_sectors,
             bridges,
             writes: 0,
+            trims: 0,
             sectors: 0,
             runs: 0,
             near_runs: 0,
         };
-        Self { from: Sector(0), stride, count }
+        Self { from: Sector(0), stride, zeros_until: None, count }
     }
 
     /// Takes one short step. After the last it returns the estimate for the whole disk.
@@ -80,16 +86,20 @@ impl Census {
                 return None;
             }
             Search::Exhausted => {
-                return Some(Count { writes: self.count.writes * self.stride, ..self.count });
+                let [writes, trims] =
+                    [self.count.writes, self.count.trims].map(|it| it * self.stride);
+                return Some(Count { writes, trims, ..self.count });
             }
         };
         let start =
             Sector((found.0 / STRIPE_SECTORS).next_multiple_of(self.stride) * STRIPE_SECTORS);
         self.from = start + STRIPE_SECTORS;
-        self.count.add(index.pieces(start..self.from));
+        self.count.add(index.pieces(start..self.from), &mut self.zeros_until);
         // A long trim needs next to no writes, and may cover millions of stripes.
         let trim = index.pieces(self.from..SECTOR_LIMIT.max(self.from)).next();
-        if let Some(trim) = trim.filter(|it| it.version.is_zero()) {
+        if let Some(trim) = trim.filter(|it| it.version.is_zero() && it.range.start == self.from) {
+            self.zeros_until =
+                self.zeros_until.filter(|it| *it == self.from).and(Some(trim.range.end));
             self.from = trim.range.end;
         }
         None
@@ -97,7 +107,7 @@ impl Census {
 }
 
 impl Count {
-    fn add(&mut self, pieces: impl Iterator<Item = Piece>) {
+    fn add(&mut self, pieces: impl Iterator<Item = Piece>, zeros_until: &mut Option<Sector>) {
         let mut dirty_until = None;
         let (mut reach, mut cached_until) = (Sector(0), Sector(0));
         for Piece { range, version } in pieces {
@@ -116,7 +126,7 @@ impl Count {
             }
             let rest = range.start.max(reach)..range.end;
             if version.is_zero() {
-                self.writes += u64::from(rest.sectors() < STRIPE_SECTORS);
+                self.trims += u64::from(zeros_until.replace(rest.end) != Some(rest.start));
             } else {
                 self.writes += 1;
                 reach = rest.start + self.write_sectors;
@@ -139,7 +149,8 @@ mod tests {
             index.apply(&RecordMeta { seqs: Seq(seq)..Seq(seq + 1), kind, range });
         }
         let mut census = Census::new(dirty_bytes, 128, bridges);
-        (0..100_000).find_map(|_| census.step(&index)).unwrap().writes
+        let count = (0..100_000).find_map(|_| census.step(&index)).unwrap();
+        count.writes + count.trims
     }
 
     #[test]
@@ -160,6 +171,14 @@ mod tests {
     #[test]
     fn a_trim_of_terabytes_takes_few_steps_and_next_to_no_writes() {
         let trims = (0..16_000).map(|record| (record << 21, 1 << 21, Kind::Zero));
-        assert_eq!(writes_for(trims, true), 0);
+        assert_eq!(writes_for(trims, true), 1);
+    }
+
+    #[test]
+    fn each_scattered_trim_takes_an_operation() {
+        for sectors in [8, 3 * STRIPE_SECTORS] {
+            let trims = (0..1000).map(|record| (record * 10_000, sectors, Kind::Zero));
+            assert_eq!(writes_for(trims, true), 1000);
+        }
     }
 }

@@ -192,6 +192,10 @@ impl Log {
         parts_in(&self.index.borrow(), range)
     }
 
+    pub fn dirty_zero_bytes(&self) -> u64 {
+        self.index.borrow().whole().map_or(0, |it| it.dirty_zero_sectors()) * SECTOR_BYTES
+    }
+
     pub fn dirty_data_bytes(&self) -> u64 {
         let index = self.index.borrow();
         index.whole().map_or(0, |it| it.dirty_sectors() - it.dirty_zero_sectors()) * SECTOR_BYTES

@@ -25,8 +25,10 @@ pub struct Forecast {
     rate: DrainRate,
     earned: Earned,
     meter: LoadMeter,
-    /// The last census, if there has been one.
+    /// The last census that found dirty data, if there has been one.
     count: Option<Count>,
+    /// From the last census that found dirty zeros.
+    trims_per_byte: Option<f64>,
     is_counting: bool,
     was_sweeping: bool,
 }
@@ -56,7 +58,8 @@ impl Report {
             let others_sweep = owner.node().totals.get().sweeping > u32::from(was_sweeping);
             forecast.meter.sample(at, tally, log_bytes, sweep.is_some() || others_sweep);
         }
-        if dirty_bytes > 0 && !std::mem::replace(&mut forecast.is_counting, true) {
+        let is_dirty = dirty_bytes > 0 || owner.log.dirty_zero_bytes() > 0;
+        if is_dirty && !std::mem::replace(&mut forecast.is_counting, true) {
             owner.spawn(Urgency::Background, async |owner| owner.report.take_census(&owner).await);
         }
     }
@@ -69,10 +72,14 @@ impl Report {
     /// The array writes that a drain would take, and the seconds at this disk's present share of the array.
     pub(super) fn forecast_drain(&self, owner: &Owner) -> (u64, Option<f64>) {
         let (dirty_bytes, forecast) = (owner.log.dirty_data_bytes(), self.forecast.borrow());
-        // What is left may be only trims, or a log that waits for its stamp.
-        let counted = forecast.count.map(|it| it.writes as f64 / it.dirty_bytes as f64);
-        let writes_per_byte = counted.or((dirty_bytes == 0).then_some(0.0));
-        let writes = writes_per_byte.map(|it| (it * dirty_bytes as f64).max(1.0) as u64);
+        let scale = |per_byte: Option<f64>, bytes: u64| {
+            per_byte.or((bytes == 0).then_some(0.0)).map(|it| it * bytes as f64)
+        };
+        let writes =
+            scale(forecast.count.map(|it| it.writes as f64 / it.dirty_bytes as f64), dirty_bytes);
+        let trims = scale(forecast.trims_per_byte, owner.log.dirty_zero_bytes());
+        // What is left may be only a log that waits for its stamp.
+        let writes = writes.zip(trims).map(|(writes, trims)| (writes + trims).max(1.0) as u64);
         (writes.unwrap_or(0), writes.and_then(|it| forecast.rate.seconds_for(it)))
     }
 
@@ -100,7 +107,8 @@ impl Report {
 
     async fn take_census(&self, owner: &Rc<Owner>) {
         assert!(self.forecast.borrow().is_counting);
-        let (dirty_bytes, node) = (owner.log.dirty_data_bytes().max(1), owner.node());
+        let (dirty_bytes, node) = (owner.log.dirty_data_bytes(), owner.node());
+        let zero_bytes = owner.log.dirty_zero_bytes();
         let reach = owner.destager.write_reach(&owner.claim);
         let bridges = reach.bridges
             || (node.tuning.get().bridge_from_array
@@ -113,7 +121,13 @@ impl Report {
             steps += 1;
             yield_now().await;
         };
-        self.forecast.borrow_mut().count = Some(count);
+        if dirty_bytes > 0 {
+            self.forecast.borrow_mut().count = Some(count);
+        }
+        if zero_bytes > 0 {
+            self.forecast.borrow_mut().trims_per_byte =
+                Some(count.trims as f64 / zero_bytes as f64);
+        }
         let rest = REST_PER_STEP * steps.saturating_mul(node.totals.get().disks);
         node.clock.sleep(rest.max(SHORTEST_REST)).await;
         self.forecast.borrow_mut().is_counting = false;
