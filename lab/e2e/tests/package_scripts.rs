@@ -48,3 +48,12 @@ fn a_removal_keeps_whether_the_daemon_starts_at_boot_and_a_purge_forgets_it() ->
     assert!(!link.exists(), "a daemon that was disabled starts at boot");
     Ok(())
 }
+
+/// Such a sandbox is fixed at the daemon's start, so it shuts out a flash file that was added and a folder that is new.
+#[test]
+fn the_daemons_unit_makes_no_folder_read_only() {
+    let unit = include_str!("../../../packaging/systemd/tandem-host.service");
+    for setting in ["ProtectSystem=", "ReadOnlyPaths=", "DynamicUser="] {
+        assert!(!unit.lines().any(|it| it.starts_with(setting)), "{setting}");
+    }
+}
