@@ -1,5 +1,6 @@
 //! `tandem host`.
 
+use anyhow::Context;
 use tandem_admin::commands::{self, HostCommand};
 use tandem_log::HostId;
 
@@ -22,7 +23,12 @@ pub enum Command {
 
 pub fn run(global: &Global, command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Run { name } => daemon::run(global, name.map_or_else(machine_name, Ok)?),
+        Command::Run { name: Some(name) } => daemon::run(global, name),
+        Command::Run { name: None } => {
+            let config = global.load_config()?;
+            let name = machine_name().and_then(|name| Ok(config.host(name).map(|_| name)?));
+            daemon::run(global, name.context(daemon::NotAHost)?)
+        }
         Command::Bundle(args) => bundle::run(global, args),
         Command::Shared(command) => shared::run(global, commands::Command::Host(command)),
     }

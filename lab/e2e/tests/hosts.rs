@@ -567,3 +567,14 @@ fn an_evacuated_host_takes_a_disk_only_by_force_until_it_is_resumed() -> Result<
     cluster.run(&["host", "resume", "h3"])?;
     cluster.attach("new", "h3").map(drop)
 }
+
+#[test]
+fn the_daemon_of_a_machine_that_is_no_host_asks_not_to_be_restarted() -> Result<()> {
+    let cluster = Cluster::builder(TANDEM).hosts(2).flash_size("32M").up()?;
+    let status =
+        |words| cluster.command(words).env_remove("TANDEM_HOST").output().map(|it| it.status);
+    assert_eq!(status(&["host", "run"])?.code(), Some(78));
+    // A host's section may be missing only until the next config arrives.
+    assert_eq!(status(&["host", "run", "h9"])?.code(), Some(1));
+    Ok(())
+}

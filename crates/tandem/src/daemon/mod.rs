@@ -127,8 +127,20 @@ fn serve(global: &Global, host: HostId) -> anyhow::Result<()> {
     control.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
-/// The status to exit with after `error`. The systemd unit does not restart a twin, or a host
-/// with the wrong sector size.
+/// No bundle has named this machine's host, and the config has none of the machine's own name.
+#[derive(Debug)]
+pub struct NotAHost;
+
+impl std::fmt::Display for NotAHost {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "this machine is no host (if it runs only etcd, `systemctl disable tandem-host`)",
+        )
+    }
+}
+
+/// The status to exit with after `error`. The systemd unit does not restart a twin, a host with the
+/// wrong sector size, or the daemon of a machine that is no host.
 pub fn exit_code(error: &anyhow::Error) -> u8 {
     /// `EX_CONFIG` in sysexits.h.
     const MISCONFIGURED: u8 = 78;
@@ -137,6 +149,7 @@ pub fn exit_code(error: &anyhow::Error) -> u8 {
             tandem_registry::Error::NameInUse { .. }
             | tandem_registry::Error::OtherSectorSize { .. },
         ) => MISCONFIGURED,
+        _ if error.is::<NotAHost>() => MISCONFIGURED,
         _ => 1,
     }
 }
