@@ -15,7 +15,8 @@ The host now repeats a removal until the drive is recorded as removed, or is no 
 
 A drive that is handed to the shards in the moment between a removal's start and its record is a new drive, with an id of its own, and stays. The command prints the id of the one that it removed.
 
-## What is left
+## One that fails as it joins
 
-A tester of that fix made a new drive fail after it was formatted and before it was listed. Such a drive never joins, so its removal now waits until its timeout, and blames a disk that lacks copies. `--force` removes it, and nothing is lost.
-The fix stays, because the removal used to succeed and leave the drive in place. `lab/known-issues/drive_that_fails_as_it_joins_is_never_removed.py` shows it. Giving up a failing drive that the roster lacks should end it, and has not been tried.
+A tester of that fix made a new drive fail after it was formatted and before it was listed. Such a drive never joins, so its removal waited until its timeout, and blamed a disk that lacked nothing.
+
+A removal now gives up an open drive that the roster lacks, as `--force` does. It has no records, because a drive is listed before it takes any. That is known only once every member's ledger has been read, so until then the removal waits as before. The test is `a_new_drive_that_fails_before_it_has_joined_can_be_removed`, in `lab/sim/tests/several_drives.rs`.

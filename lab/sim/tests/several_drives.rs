@@ -489,3 +489,24 @@ fn an_idle_host_gets_its_drives_back_although_one_takes_a_late_frame_after_both_
     }
     Ok(())
 }
+
+#[test]
+fn a_new_drive_that_fails_before_it_has_joined_can_be_removed() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.hosts.iter_mut().for_each(|it| it.drives = 2);
+    let mut world = World::new(layout, 1);
+    world.inject(Fault::Drive(Stalls, MIRROR, 1));
+    world.run_for(secs(1))?;
+    world.inject(Fault::Drive(Fails, MIRROR, 1));
+    world.lift(Fault::Drive(Stalls, MIRROR, 1));
+    world.run_for(secs(1))?;
+    let stage = |world: &mut World| -> Verdict<_> {
+        let drives = world.report(MIRROR)?.expect("the host runs").drives;
+        Ok(drives.get(1).map(|it| it.stage))
+    };
+    assert_eq!(stage(&mut world)?, Some(None));
+    let drive = world.drive_id(MIRROR, 1);
+    world.require(MIRROR, Command::RemoveDrive { drive, force: false })?;
+    assert_ne!(stage(&mut world)?, Some(None));
+    Ok(())
+}
