@@ -32,9 +32,17 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const TRY_AGAIN_EVERY: Duration = Duration::from_secs(60);
 /// How often the thread looks whether the shards have closed a drive.
 const CLOSING_POLL: Duration = Duration::from_millis(50);
-/// A drive that keeps failing would bring one repair after another. After so many turns in one run,
-/// its path is left to the operator.
-const MOST_TURNS_AT_A_PATH: usize = 3;
+/// A path whose drive has left so often in one run is still tried again at once.
+const TURNS_WITHOUT_REST: usize = 2;
+
+/// How long a path rests after its drive has left for this many times. A drive that keeps failing would bring one
+/// repair after another, and use up the run's [`MAX_DRIVES`].
+fn rest_after(turns: usize) -> Duration {
+    match turns.checked_sub(TURNS_WITHOUT_REST + 1) {
+        Some(more) => TRY_AGAIN_EVERY * 4u32.saturating_pow(more as u32),
+        None => Duration::ZERO,
+    }
+}
 
 /// What the operator says of a drive to add.
 #[derive(Clone, Copy, Debug, Default)]
@@ -102,6 +110,8 @@ pub(super) struct Opened {
     pub requests: Option<mpsc::Sender<(Request, oneshot::Sender<()>)>>,
     /// The last reference is dropped here, because closing a drive can take long.
     pub drive: Option<Arc<Drive>>,
+    /// When it left, and the last reference was dropped.
+    left_at: Option<Instant>,
     /// This process has given up its claim.
     pub is_closed: bool,
 }
@@ -187,6 +197,7 @@ impl Bay {
             unprotected,
             requests: Some(requests),
             drive: Some(drive),
+            left_at: None,
             is_closed: false,
         });
         started.inspect_err(|_| self.shards.deliver(Event::FlashRecognisable(index, false)))
@@ -282,7 +293,10 @@ impl Bay {
             if has_left && opened.requests.take().is_some() {
                 self.shards.close_drive(index);
             }
-            closed.extend(opened.drive.take_if(|it| has_left && Arc::strong_count(it) == 1));
+            if let Some(drive) = opened.drive.take_if(|it| has_left && Arc::strong_count(it) == 1) {
+                opened.left_at = Some(Instant::now());
+                closed.push(drive);
+            }
         }
         closed
     }
@@ -296,8 +310,10 @@ impl Bay {
                 continue;
             }
             let retry_at = state.errors.get(&path).map(|(_, retry_at)| *retry_at);
-            if turns().count() >= MOST_TURNS_AT_A_PATH {
+            let rested = turns().next_back().and_then(|it| it.left_at).map(|it| it.elapsed());
+            if let Some(rest) = rested.and_then(|it| rest_after(turns().count()).checked_sub(it)) {
                 state.errors.insert(path, (FlashError::KeepsFailing.into(), Instant::now()));
+                waits.push(rest);
             } else if let Some(wait) =
                 retry_at.and_then(|it| it.checked_duration_since(Instant::now()))
             {
@@ -438,4 +454,11 @@ impl Bay {
         self.watch(&mut state, drive)?;
         Ok(id)
     }
+}
+
+#[test]
+fn a_drive_that_keeps_failing_rests_ever_longer_and_cannot_use_up_a_runs_drives() {
+    assert_eq!([1, 2, 3, 4, 5].map(|turns| rest_after(turns).as_secs() / 60), [0, 0, 1, 4, 16]);
+    assert!(rest_after(MAX_DRIVES / 2) > Duration::from_secs(10 * 365 * 24 * 60 * 60));
+    assert!(rest_after(MAX_DRIVES) >= rest_after(MAX_DRIVES / 2));
 }
