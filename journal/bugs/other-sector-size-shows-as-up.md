@@ -39,3 +39,5 @@ The test is `another_sector_size_is_refused_after_a_power_cut_if_a_disk_is_attac
 ## What is left
 
 With every disk detached and every host down, a mistake looks just like the first step of that change. So a wrong host is admitted then, or while half of them still run 0.3.0, which does not state its size. It is refused at its next start, unless it is one of only two hosts.
+
+A size in etcd would not tell the two apart either, unless a new command changed it. `status --check` passed such a cluster, since settings that differ are a notice. This one is now a warning, which `settings_that_differ_are_a_warning_if_the_hosts_cannot_mirror_for_each_other` tests.

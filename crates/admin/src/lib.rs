@@ -8,6 +8,7 @@ pub mod config;
 mod error;
 mod flash_paths;
 pub mod guest_run;
+pub mod large_packets;
 pub mod operations;
 mod placement;
 pub mod problems;

@@ -392,6 +392,9 @@ pub struct HostView {
     /// What else is wrong with it. The problems pass that on.
     #[serde(skip)]
     pub lesser_troubles: Vec<(Kind, String)>,
+    /// Some hosts that its large packets do not reach. The problems pass that on.
+    #[serde(skip)]
+    pub large_packets_lost_to: Vec<HostId>,
     /// How many disks it owns.
     pub disks: Option<usize>,
     /// The drives that it has, or should have.
@@ -473,6 +476,9 @@ impl HostView {
             detail,
             trouble,
             lesser_troubles: troubles.collect(),
+            large_packets_lost_to: status
+                .map(|it| it.large_packets_lost_to.clone())
+                .unwrap_or_default(),
             disks: owned.clone().map(Iterator::count),
             drives: status.map(|it| it.drives.clone()).filter(|it| !it.is_empty()),
             flash_bytes: report.map(|it| it.flash_bytes),

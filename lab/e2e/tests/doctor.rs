@@ -202,3 +202,30 @@ fn it_does_not_call_flash_blank_whose_file_system_is_not_mounted() -> Result<()>
     set(&cluster, "flash", "/tandem-mount/flash")?;
     expect(&cluster, "flash", "failed", "is not mounted at /tandem-mount")
 }
+
+#[test]
+fn it_and_status_name_a_host_whose_large_packets_are_dropped() -> Result<()> {
+    let builder = Cluster::builder(env!("CARGO_BIN_EXE_e2e-tandem"));
+    let cluster = builder.hosts(3).netns().flash_size("32M").up()?;
+    let doctor = || {
+        let (own, mut ip) = (cluster.command(&["doctor", "--host", "h1"]), Command::new("ip"));
+        ip.args(["netns", "exec", &cluster.process("h1")?.netns.context("a namespace")?]);
+        ip.arg(own.get_program()).args(own.get_args()).env("TANDEM_CONFIG", cluster.config_path());
+        anyhow::Ok(String::from_utf8(ip.output()?.stdout)?)
+    };
+    let status_says = |words: &str, is_so: bool| {
+        wait_for("status", || {
+            let status = cluster.run(&["status"])?;
+            ensure!(status.contains(words) == is_so, "{status}");
+            Ok(())
+        })
+    };
+    cluster.pause("h2")?;
+    ensure!(doctor()?.contains("it reaches 2 hosts"), "a stalled daemon passes for a bad network");
+    cluster.resume("h2")?;
+    cluster.drop_large_packets("h1", 1400)?;
+    ensure!(doctor()?.contains("only small packets get from here to h2, h3"));
+    status_says("large packets, most of all at h1", true)?;
+    cluster.heal()?;
+    status_says("large-packets-lost", false)
+}

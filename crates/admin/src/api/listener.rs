@@ -36,7 +36,8 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// Serves a host's admin API for as long as this is polled. Without TLS, everyone is an operator.
 pub async fn serve(listener: TcpListener, credentials: Option<&Credentials>, daemon: Arc<Daemon>) {
     tokio::spawn(super::plugged::follow_guests(daemon.clone()));
-    let (registry, router) = (daemon.registry.clone(), router(daemon));
+    let (registry, router) = (daemon.registry.clone(), router(daemon.clone()));
+    tokio::spawn(async move { daemon.unreached.watch(daemon.host, &daemon.fleet).await });
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     let readers = Arc::new(Semaphore::new(MAX_READERS));
     // A control plane's callers wait for operations, which need the hosts' places to end.

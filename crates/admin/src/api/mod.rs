@@ -83,6 +83,9 @@ pub struct HostStatus {
     pub etcd_halted: bool,
     /// The hosts that it knew to be evacuating before it made the report.
     pub evacuating: Vec<HostId>,
+    /// Some of the hosts that its small packets reach, and its large ones do not.
+    #[serde(default)]
+    pub large_packets_lost_to: Vec<HostId>,
     /// The drives that it has, or should have. Release 0.3.0 lists none.
     #[serde(default)]
     pub drives: Vec<DriveStatus>,

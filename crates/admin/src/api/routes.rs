@@ -69,6 +69,8 @@ pub struct Daemon {
     pub ledger_at_start: HostLedger,
     /// Shares one report among the callers that wait for it.
     pub reports: super::Reports,
+    /// The peers that its large packets do not reach.
+    pub unreached: crate::large_packets::Unreached,
 }
 
 #[derive(Default, serde::Deserialize)]
@@ -666,6 +668,7 @@ impl Daemon {
             etcd_trouble: self.registry.trouble(),
             etcd_halted: self.registry.is_halted(),
             evacuating,
+            large_packets_lost_to: self.unreached.hosts(),
             drives: self.drives(&report),
             report,
         })

@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use futures_util::future::join_all;
 use tandem_admin::api::HostClient;
+use tandem_admin::large_packets::are_dropped_to;
 use tandem_admin::problems::{CERTIFICATE_NOTICE, Kind, count, some_of};
 use tandem_admin::settings::Reload;
 use tandem_admin::view::HostView;
@@ -165,7 +166,15 @@ pub fn peers(Subject { name, section, config, .. }: &Subject) -> Vec<Finding> {
     });
     let answers = block_on(join_all(probes)).unwrap_or_default();
     let silent: Vec<_> = answers.iter().filter(|(_, is_open)| !is_open).map(|it| it.0).collect();
-    vec![if answers.is_empty() {
+    let probes = answers
+        .iter()
+        .filter(|(_, is_open)| *is_open)
+        .map(async |(host, _)| are_dropped_to(&config.hosts[host].peer).await.then_some(*host));
+    let unreached = Vec::from_iter(block_on(join_all(probes)).into_iter().flatten().flatten());
+    vec![if !unreached.is_empty() {
+        let found = format!("only small packets get from here to {}", some_of(&unreached));
+        failed(found, "give every switch port on the way an MTU at least as large as the hosts'")
+    } else if answers.is_empty() {
         let found = "the config has no host in another fault domain, so its disks write through";
         warning(found, "add one, or correct the hosts' `domain`")
     } else if silent.is_empty() {

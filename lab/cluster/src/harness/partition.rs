@@ -38,6 +38,17 @@ impl Cluster {
         self.cut(&[name], &others.collect::<Vec<_>>())
     }
 
+    /// Drops the packets of more than `bytes` that `host` sends to other hosts.
+    pub fn drop_large_packets(&self, host: &str, bytes: usize) -> Result<()> {
+        let mut rules = format!(
+            "add table {TABLE}; add chain {TABLE} input {{ type filter hook input priority 0; }};"
+        );
+        let address = self.process(host)?.address;
+        rules += &format!("add rule {TABLE} input ip saddr {address} meta length > {bytes} drop;");
+        let hosts = self.hosts();
+        hosts.iter().filter(|it| *it != host).try_for_each(|it| nft(&self.process(it)?, &rules))
+    }
+
     /// Limits each host's link to `bits_per_second`, in each direction.
     pub fn limit_links(&self, bits_per_second: u64) -> Result<()> {
         self.hosts().iter().try_for_each(|host| self.limit_link(host, bits_per_second))

@@ -2,7 +2,7 @@
 
 use tandem_log::DiskId;
 use tandem_protocol::Command;
-use tandem_sim::{Ask, DiskLayout, Layout, Node, TIMEOUT, Verdict, World};
+use tandem_sim::{Ask, DiskLayout, Layout, Node, TIMEOUT, Verdict, World, secs};
 
 const DISK: DiskId = DiskId(1);
 const OWNER: Node = Node(0);
@@ -58,5 +58,24 @@ fn trims_do_not_count_as_data_that_has_been_destaged() -> Verdict {
     let figures = world.disk_report(DISK)?.and_then(|it| it.figures).expect("it serves");
     let load = figures.outlook.load.expect("it is written");
     assert!(load.runs_per_second < 10.0, "{load:?}");
+    Ok(())
+}
+
+#[test]
+fn the_operations_to_drain_include_scattered_trims() -> Verdict {
+    let mut layout = Layout::plain(2);
+    layout.disks = vec![DiskLayout::new(1, 512 << 20)];
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    let guest = world.connect(OWNER, DISK).expect("it is attached");
+    for first in (0..200).map(|it| it * 2 * MIB) {
+        let trim = world.ask(guest, Ask::Zero(first..first + 8));
+        assert!(world.succeeds(trim, TIMEOUT)?);
+    }
+    world.run_for(secs(3))?;
+    let figures = world.disk_report(DISK)?.and_then(|it| it.figures).expect("it is served");
+    assert_eq!(figures.writes_to_drain, 200);
     Ok(())
 }
