@@ -25,8 +25,16 @@ If that snapshot has a parent itself, a new login would be wrong too: a flatten 
 
 An object that such a clone copies is no longer sparse, unless it is all zeros.
 
-**What is left.** librbd still reads the parents by itself for the clone's snapshots, and for an `rbd flatten` of the clone. If such a copy is under way across both the end of the parent's flatten and the snapshot's deletion, it can be wrong. Neither case has been shown.
+**The clone's snapshots.** librbd still read the parents by itself, to copy an object for the clone's snapshots before a write. Three tries to show that left the snapshot right. They were wrong tries: a deleted snapshot reads as zeros, and librbd copies no zeros into a snapshot. Once the old grandparent was also overwritten, a write that had stalled put 1 MiB of that later data into the snapshot.
 
-The first was tried three times on a clone with a snapshot and no object map, and the snapshot stayed right each time. In one run the pool stalled before the write was sent. In two, the network held the login's write of the whole object across the flatten and the deletion. That refutes nothing, since it is not known why librbd got it right.
+Ceph's `copyup` does nothing to an object that exists. So a login to a clone of a clone that has snapshots now sends that call itself, with data that it has checked, before it writes through librbd. It does so even for an object that the write or the trim covers. With wrong bytes put into that call on purpose, the snapshots of a plain and of a striped clone had those bytes, so it is this copy that counts. It costs such an image one or two more writes of each object that it copies, which was not timed. By the code, a snapshot that is the image's first can still come between the look for snapshots and a write that then stalls.
 
-**Tests.** The four `a_login_…` tests, `no_login_reads_through…`, `a_write_that_stalls_while_its_grandparent_goes…` and `first_writes_and_trims_of_a_clone_of_a_clone…`, in `crates/array/tests/rbd_parents.rs`.
+**What is left.** An `rbd flatten` of the clone goes wrong if its parent's flatten ends meanwhile, and the snapshot behind that is deleted. A snapshot in the trash is deleted by that flatten itself. With objects of 4 KiB, 16.46 of the clone's 16.78 MB were wrong. With no host logged in, and so no part of Tandem's running, 16.54 MB were. The bug is librbd's.
+
+| tried or weighed | why it does not close this |
+| --- | --- |
+| End the login as soon as the parents change. | That is what the first of those runs did. By Ceph's code, `rbd flatten` then goes on by itself, with parents that it opened before the change too. |
+| Refuse or delay the flatten. | librbd gives a lock's holder no call for that, and Cinder flattens such chains in ordinary use. |
+| Make each object first, as for snapshots. | The login does not hear of a flatten before it begins, so it would have to fill every clone of a clone. |
+
+**Tests.** The four `a_login_…` tests, `no_login_reads_through…`, the two `a_write_that_stalls_while_its_grandparent_goes…`, `the_snapshot_of_a_clone_of_a_clone…`, `still_open_a_clone_that_is_flattened…` and `first_writes_and_trims_of_a_clone_of_a_clone…`, in `crates/array/tests/rbd_parents.rs`.

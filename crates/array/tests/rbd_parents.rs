@@ -301,13 +301,10 @@ fn a_write_that_stalls_while_its_grandparent_goes_copies_nothing_wrong() {
     let (mut host, _) = host_on(&add(&ceph, "vm"));
     let [first, second] = [0, 1].map(|connection| token(1, connection));
     host.fence(first);
-    let set = |setting| ceph.run(&format!("ceph osd pool set own {setting}")).unwrap();
-    // The pool takes no request while it needs more copies than there are OSDs.
-    drop([set("size 4"), set("min_size 4")]);
-    wait_until("the stall", || ceph.run("timeout 3 rados -p own ls").is_err()).unwrap();
+    stall_own_pool(&ceph);
     let stalled = host.submit(first, write(DATA_AT, 1, 512));
     rbd(&ceph, &["flatten middle", "snap rm golden@s", "rm golden"]);
-    set("min_size 1");
+    ceph.run("ceph osd pool set own min_size 1").unwrap();
     drop(host.wait(stalled));
     host.release(first);
     host.fence(second);
@@ -352,4 +349,106 @@ fn first_writes_and_trims_of_a_clone_of_a_clone_keep_the_rest_of_their_objects()
             "{name}"
         );
     }
+}
+
+const OVERWRITE_GOLDEN: &str = "bench --io-type write --io-size 1M --io-total 16M golden";
+
+/// `golden` is full of sevens, and `middle` is its clone. `vm` is a clone of that, with its data in the pool `own`.
+fn chain_of_sevens(object_size: &str, features: &str) -> Ceph {
+    let ceph = Ceph::start().unwrap();
+    std::fs::write(ceph.conf().with_file_name("source"), vec![7; DISK_BYTES as usize]).unwrap();
+    ceph.run("ceph osd pool create own 1").unwrap();
+    allow(&ceph, &["rbd", "own"]);
+    rbd(&ceph, &["pool init own", "import source golden"]);
+    clone(&ceph, "golden", "middle");
+    let layout =
+        format!("--object-size {object_size} --stripe-unit {object_size} --stripe-count 1");
+    let options =
+        format!("--data-pool own --rbd-default-clone-format 2 --image-feature {features}");
+    rbd(&ceph, &["snap create middle@s", &format!("clone {layout} {options} middle@s vm")]);
+    ceph
+}
+
+fn wrong_bytes(ceph: &Ceph, image: &str) -> usize {
+    let data = std::fs::read(ceph.export(image).unwrap()).unwrap();
+    data[..DISK_BYTES as usize].iter().filter(|it| **it != 7).count()
+}
+
+#[test]
+fn a_write_that_stalls_while_its_grandparent_goes_copies_nothing_wrong_into_a_snapshot() {
+    let ceph = chain_of_sevens("1M", "layering,exclusive-lock");
+    let volume = add(&ceph, "vm");
+    rbd(&ceph, &["snap create vm@before"]);
+    let ((mut host, _), own) = (host_on(&volume), token(1, 0));
+    host.fence(own);
+    host.run(own, write(0, 1, 512)).unwrap();
+    stall_own_pool(&ceph);
+    let stalled = host.submit(own, write(4 * MIB, 1, 1 << 20));
+    // librbd copies no zeros into a snapshot, so only later data can show.
+    rbd(&ceph, &["flatten middle", "snap rm golden@s", OVERWRITE_GOLDEN]);
+    ceph.run("ceph osd pool set own min_size 1").unwrap();
+    drop(host.wait(stalled));
+    host.release(own);
+    assert_eq!(wrong_bytes(&ceph, "vm@before"), 0);
+}
+
+#[test]
+fn the_snapshot_of_a_clone_of_a_clone_keeps_what_writes_and_trims_replace() {
+    let ceph = Ceph::start().unwrap();
+    let mut source = Vec::from_iter((0..DISK_BYTES).map(|it| (it / 4096 % 251) as u8));
+    source[4 << 20..9 << 20].fill(0);
+    std::fs::write(ceph.conf().with_file_name("source"), &source).unwrap();
+    rbd(&ceph, &["import source golden"]);
+    clone(&ceph, "golden", "middle");
+    clone(&ceph, "middle", "plain");
+    let stripes =
+        "--object-size 1M --stripe-unit 64K --stripe-count 3 --rbd-default-clone-format 2";
+    rbd(&ceph, &[&format!("clone {stripes} middle@s striped")]);
+    let mut expected = source.clone();
+    expected[1 << 20..13 << 20].fill(0);
+    expected[5 << 20..][..512].fill(1);
+    expected[15 << 20..][..512].fill(1);
+    for name in ["plain", "striped"] {
+        let ((mut host, _), own) = (host_on(&add(&ceph, name)), token(1, 0));
+        host.fence(own);
+        rbd(&ceph, &[&format!("snap create {name}@before")]);
+        let trim = ArrayOp::Zero { offset: MIB, len: 12 * MIB, unmap: true, durable: false };
+        for request in [trim, write(5 * MIB, 1, 512), write(15 * MIB, 1, 512)] {
+            host.run(own, request).unwrap();
+        }
+        host.release(own);
+        let has = |image: &str, data| {
+            std::fs::read(ceph.export(image).unwrap()).unwrap().starts_with(data)
+        };
+        for _ in 0..2 {
+            assert!(has(name, &expected) && has(&format!("{name}@before"), &source), "{name}");
+            ceph.run(&format!("rbd flatten {name}")).ok();
+        }
+    }
+}
+
+/// `rbd flatten` does the same by itself, with no host logged in.
+#[test]
+fn still_open_a_clone_that_is_flattened_along_with_its_parent_gets_wrong_data() {
+    let ceph = chain_of_sevens("64K", "layering,exclusive-lock,object-map");
+    let ((mut host, _), own) = (host_on(&add(&ceph, "vm")), token(1, 0));
+    host.fence(own);
+    rbd(&ceph, &[OVERWRITE_GOLDEN, "snap rm golden@s"]);
+    stall_own_pool(&ceph);
+    std::thread::scope(|scope| {
+        let mut flatten = Command::new("rbd");
+        flatten.arg("-c").arg(ceph.conf()).args(["flatten", "--no-progress", "vm"]);
+        scope.spawn(move || assert!(flatten.status().unwrap().success()));
+        rbd(&ceph, &["flatten middle"]);
+        ceph.run("ceph osd pool set own min_size 1").unwrap();
+    });
+    assert_ne!(wrong_bytes(&ceph, "vm"), 0, "the bug is fixed");
+}
+
+/// The pool takes no request while it needs more copies than there are OSDs.
+fn stall_own_pool(ceph: &Ceph) {
+    for setting in ["size 4", "min_size 4"] {
+        ceph.run(&format!("ceph osd pool set own {setting}")).unwrap();
+    }
+    wait_until("the stall", || ceph.run("timeout 3 rados -p own ls").is_err()).unwrap();
 }

@@ -173,6 +173,33 @@ impl Client {
         Ok(answer)
     }
 
+    /// Makes an object of a clone with this content, unless it exists. The clone's snapshots get it too.
+    pub(super) fn copy_up(&self, pool: &PoolName, object: &CStr, data: &[u8]) -> Change {
+        let (api, pool) = match self.other_pool(pool) {
+            Ok(pool) => (self.api, pool),
+            Err(fault) => return std::future::ready(Err(fault)).boxed(),
+        };
+        // SAFETY: the handles are live, and it copies the names and the data. A request that has been started no
+        // longer needs its operation.
+        let start = |done, _, _| unsafe {
+            let (op, class, method) = ((api.rados_create_write_op)(), c"rbd", c"copyup");
+            (api.rados_write_op_exec)(
+                op,
+                class.as_ptr(),
+                method.as_ptr(),
+                data.as_ptr(),
+                data.len(),
+                null_mut(),
+            );
+            let code =
+                (api.rados_aio_write_op_operate)(op, pool, done, object.as_ptr(), null_mut(), 0);
+            (api.rados_release_write_op)(op);
+            code
+        };
+        let answer = begin(self, Completion::Object, (0, Bytes::new()), start);
+        outcome("copy an object from the parent", answer).map_ok(drop).boxed()
+    }
+
     /// What has never been written reads as zeros.
     pub(super) async fn read(
         &self,

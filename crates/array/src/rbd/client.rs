@@ -185,6 +185,14 @@ impl Client {
         }
     }
 
+    pub(super) fn namespace(&self) -> Result<CString, Fault> {
+        // SAFETY: the handle is live, and the buffer has that size.
+        let fill = |into, len| unsafe {
+            (self.api.rados_ioctx_get_namespace)(self.pool, into, len as u32)
+        };
+        Ok(c_string(&short_string("read the namespace", fill)?))
+    }
+
     /// What tells this pool from every other, of any cluster.
     pub(super) fn pool_identity(&self) -> Result<String, Fault> {
         // SAFETY: the handles are live, and the buffer has that size.

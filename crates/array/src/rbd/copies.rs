@@ -6,21 +6,29 @@
 //!
 //! A write that covers an object needs no copy. The host sends no two writes to the same bytes at once, so none
 //! overlaps a copy either.
+//!
+//! If the clone has snapshots, librbd copies the object for those before any write, even one that covers it. An OSD
+//! ignores such a copy of an object that exists, so the login first makes the object itself, past librbd.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::ffi::CString;
 use std::ops::Range;
 use std::rc::Rc;
 
+use futures_util::future::join_all;
 use tokio::sync::Mutex;
 
-use super::client::Image;
+use super::client::{Image, PoolName, c_string};
 use super::fault::Fault;
 use super::full::{WhenFull, Writer};
 use super::open_image::OpenImage;
 use crate::journal_area::is_zeros;
 
-/// What a login knows of each object set that it has written to in part, by its first byte.
+/// A large trim can need hundreds.
+const COPIES_AT_ONCE: usize = 8;
+
+/// What a login knows of each object set that has needed a copy, by its first byte.
 #[derive(Default)]
 pub(super) struct Copies(RefCell<HashMap<u64, Rc<Mutex<State>>>>);
 
@@ -43,51 +51,86 @@ impl Copies {
         bytes: &Range<u64>,
     ) -> Result<(), Fault> {
         let image = &open.connection.image;
-        let Some(sets) =
-            image.lineage.object_sets.filter(|_| image.when_full != WhenFull::IsNotSent)
-        else {
+        let sets = image.lineage.object_sets.as_ref();
+        let Some(sets) = sets.filter(|_| image.when_full != WhenFull::IsNotSent) else {
             return Ok(());
         };
-        for edge in [bytes.start, bytes.end].into_iter().filter(|it| it % sets.bytes != 0) {
-            let start = edge - edge % sets.bytes;
-            let state = self.0.borrow_mut().entry(start).or_default().clone();
+        let is_covered = |start: &u64| bytes.start <= *start && start + sets.bytes <= bytes.end;
+        let touched = bytes.start / sets.bytes..bytes.end.div_ceil(sets.bytes);
+        let mut starts = Vec::from_iter(touched.map(|it| it * sets.bytes));
+        if starts.iter().any(is_covered) && !open.call(has_snapshots).await? {
+            starts.retain(|it| !is_covered(it));
+        }
+        let prepare = async |start: &u64| {
+            let state = self.0.borrow_mut().entry(*start).or_default().clone();
             let mut state = state.lock().await;
             match *state {
-                State::Unknown => copy(open, writer, sets, start, &mut state).await?,
-                State::InDoubt => {
-                    return Err(Fault::Unusable("a copy from its parent has failed".into()));
-                }
-                State::Own => {}
+                State::Unknown => copy(open, writer, sets, *start, &mut state).await,
+                State::InDoubt => Err(Fault::Unusable("a copy from its parent has failed".into())),
+                State::Own => Ok(()),
             }
+        };
+        // Each is awaited even if another fails, so that none is left on its way.
+        for some in starts.chunks(COPIES_AT_ONCE) {
+            join_all(some.iter().map(prepare)).await.into_iter().try_for_each(|it| it)?;
         }
         Ok(())
     }
 }
 
+fn has_snapshots(image: &Image) -> Result<bool, Fault> {
+    Ok(!image.snapshot_sizes()?.is_empty())
+}
+
 /// How an image is divided. A set is one object, unless the image is striped over several.
-#[derive(Clone, Copy)]
 pub(super) struct ObjectSets {
     pub bytes: u64,
-    pub is_striped: bool,
+    /// How many objects a set has. They take turns at its units.
+    pub objects: u64,
+    pub unit_bytes: u64,
+    /// What the objects' names begin with.
+    pub prefix: String,
+    pub pool: PoolName,
+}
+
+impl ObjectSets {
+    /// The name and the content of each object that has a part of `data`, which is the set at `start`.
+    fn split(&self, start: u64, data: &[u8]) -> impl Iterator<Item = (CString, Vec<u8>)> {
+        let units = data.chunks(self.unit_bytes as usize);
+        (0..self.objects).take(units.len()).map(move |place| {
+            let number = start / self.bytes * self.objects + place;
+            let own = units.clone().skip(place as usize).step_by(self.objects as usize);
+            (c_string(&format!("{}.{number:016x}", self.prefix)), Vec::from_iter(own).concat())
+        })
+    }
 }
 
 async fn copy(
     open: &OpenImage,
     writer: &Writer,
-    sets: ObjectSets,
+    sets: &ObjectSets,
     start: u64,
     state: &mut State,
 ) -> Result<(), Fault> {
+    let (set_bytes, is_striped) = (sets.bytes, sets.objects > 1);
     let missing = move |image: &Image| {
-        let set = start..(start + sets.bytes).min(image.size_bytes()?);
+        let set = start..(start + set_bytes).min(image.size_bytes()?);
         let is_inherited = start < image.shared_bytes()?
-            && (sets.is_striped || image.own_data(set.clone())?.is_empty());
+            && (is_striped || image.own_data(set.clone())?.is_empty());
         Ok(is_inherited.then_some(set))
     };
     if let Some(set) = open.on_own_thread(move |held| missing(&held.connection.image)).await? {
         let (image, len) = (&open.connection.image, (set.end - set.start) as usize);
         let data = image.read(start, len).await?;
         image.lineage.check(&image.client).await?;
+        if open.call(has_snapshots).await? {
+            for (object, content) in sets.split(start, &data) {
+                let content = if is_zeros(&content) { &[] } else { &content[..] };
+                writer
+                    .send(open, 0..0, |it| it.client.copy_up(&sets.pool, &object, content))
+                    .await?;
+            }
+        }
         *state = State::InDoubt;
         let write = |it: &Image| match is_zeros(&data) {
             true => it.zero(start, len, true),

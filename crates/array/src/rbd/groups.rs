@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
-use super::client::{Client, Image, c_string, short_string};
+use super::client::{Client, Image, short_string};
 use super::fault::{Fault, unless_missing};
 use super::library::{Handle, Listed};
 use super::lock;
@@ -64,10 +64,9 @@ impl<'a> Pool<'a> {
     /// In the client's namespace, which may be the only one that it can read.
     fn open(client: &'a Client, id: i64) -> Result<Self, Fault> {
         let (api, mut handle) = (client.api, null_mut());
-        // SAFETY: the handles are live, the buffer has that size, and the name is copied.
+        let namespace = client.namespace()?;
+        // SAFETY: the handles are live, and the name is copied.
         unsafe {
-            let fill = |into, len| (api.rados_ioctx_get_namespace)(client.pool, into, len as u32);
-            let namespace = c_string(&short_string("read the namespace", fill)?);
             let code = (api.rados_ioctx_create2)(client.cluster, id, &mut handle);
             Fault::check("open the image's pool", code)?;
             (api.rados_ioctx_set_namespace)(handle, namespace.as_ptr());

@@ -124,6 +124,7 @@ library! {
     rados_aio_release(Handle);
     rados_aio_getxattr(Handle, *const c_char, Handle, *const c_char, *mut u8, usize) -> c_int;
     rados_aio_exec(Handle, *const c_char, Handle, *const c_char, *const c_char, *const u8, usize, *mut u8, usize) -> c_int;
+    rados_aio_write_op_operate(Handle, Handle, Handle, *const c_char, *mut c_void, c_int) -> c_int;
     rados_aio_read(Handle, *const c_char, Handle, *mut u8, usize, u64) -> c_int;
     rados_aio_write(Handle, *const c_char, Handle, *const u8, usize, u64) -> c_int;
     rbd_open(Handle, *const c_char, *mut Handle, *const c_char) -> c_int;
@@ -142,6 +143,8 @@ library! {
     rbd_diff_iterate2(Handle, *const c_char, u64, u64, u8, u8, Difference, *mut c_void) -> c_int;
     rbd_stat(Handle, *mut ImageInfo, usize) -> c_int;
     rbd_get_stripe_count(Handle, *mut u64) -> c_int;
+    rbd_get_stripe_unit(Handle, *mut u64) -> c_int;
+    rbd_get_block_name_prefix(Handle, *mut c_char, usize) -> c_int;
     rbd_get_size(Handle, *mut u64) -> c_int;
     rbd_config_image_list(Handle, *mut Setting, *mut c_int) -> c_int;
     rbd_config_image_list_cleanup(*mut Setting, c_int);

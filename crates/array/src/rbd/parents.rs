@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::ptr::{null, null_mut};
 use std::sync::Mutex;
 
-use super::client::{Image, PoolName};
+use super::client::{Image, PoolName, short_string};
 use super::copies::ObjectSets;
 use super::fault::Fault;
 use super::full::WhenFull;
@@ -37,16 +37,27 @@ impl Image {
     }
 
     pub(super) fn object_sets(&self) -> Result<ObjectSets, Fault> {
-        let (api, mut objects) = (self.client.api, 0);
+        let (api, mut objects, mut unit_bytes) = (self.client.api, 0, 0);
         // SAFETY: the handle is live, and all zeros is a valid value of a struct that has this size.
         let info = unsafe {
             let mut info: ImageInfo = std::mem::zeroed();
             let what = "read the image's layout";
             Fault::check(what, (api.rbd_stat)(self.handle, &mut info, size_of_val(&info)))?;
             Fault::check(what, (api.rbd_get_stripe_count)(self.handle, &mut objects))?;
+            Fault::check(what, (api.rbd_get_stripe_unit)(self.handle, &mut unit_bytes))?;
             info
         };
-        Ok(ObjectSets { bytes: info.object_bytes * objects.max(1), is_striped: objects > 1 })
+        // SAFETY: the handle is live, and the buffer has that size.
+        let fill = |into, len| unsafe { (api.rbd_get_block_name_prefix)(self.handle, into, len) };
+        let pool = *self.pool_ids().last().expect("it is in a pool");
+        let objects = objects.max(1);
+        Ok(ObjectSets {
+            bytes: info.object_bytes * objects,
+            objects,
+            unit_bytes: if objects > 1 { unit_bytes } else { info.object_bytes },
+            prefix: short_string("read the names of the image's objects", fill)?,
+            pool: (pool, self.client.namespace()?),
+        })
     }
 
     /// Opens a parent for reading, as it is now.
