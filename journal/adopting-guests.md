@@ -80,4 +80,4 @@ Each case ran once on the first version, which had no second process, with an em
 
 In the last case QEMU refuses the copy with "Inactive 'libvirt-1-format' can't be a backing child of active", presumably because the restored guest has never run. The command has removed the Tandem disk by then.
 The volume should have all the data, since the overlay is empty. The likely way out is to destroy the guest and run `release` again, which was tried only without the save.
-This is not mended. Starting the copy before the removal is unsafe here, because the overlay has writes if somebody has resumed the guest.
+This was [mended later](bugs/restored-guest-cannot-finish-its-release.md). Starting the copy before the removal is unsafe here, because the overlay has writes if somebody has resumed the guest.

@@ -532,6 +532,7 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [erased-drive-is-taken-back.md](erased-drive-is-taken-back.md): A drive that had been erased got guests' data again.
 - [failed-backup-stops-the-next.md](failed-backup-stops-the-next.md): Six ways in which backups failed night after night.
 - [failed-restore-deletes-the-managed-save.md](failed-restore-deletes-the-managed-save.md): A restore that gave up cost the guest its managed save.
+- [restored-guest-cannot-finish-its-release.md](restored-guest-cannot-finish-its-release.md): A release could not be finished once its paused guest had been saved.
 - [flattened-parent-gives-a-clone-wrong-data.md](flattened-parent-gives-a-clone-wrong-data.md): A clone of a clone read zeros, or another volume's later writes.
 - [forced-neighbour-passes-for-a-hung-path.md](forced-neighbour-passes-for-a-hung-path.md): On LIO, forcing one disk off a host lost data of another.
 - [forwarded-read-shows-a-first-try.md](forwarded-read-shows-a-first-try.md): A reader at a migration's destination saw a write twice.

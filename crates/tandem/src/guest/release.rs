@@ -129,6 +129,9 @@ fn release(guest: &Guest, record: &Record) -> Result<()> {
         }
         (Stage::OverTandem, true) => guest.switch(|| {
             guest.cancel_job(record)?;
+            if entry.is_some_and(|it| it.attachment.is_some()) {
+                guest.virsh.wake_if_restored()?;
+            }
             remove_disk(guest, record)?;
             copy_to_volume(guest, record)?;
             guest.pivot(record, Stage::OnVolume)

@@ -72,6 +72,16 @@ impl Virsh {
         Ok(self.call("domstate", &[])?.trim() == "paused")
     }
 
+    /// QEMU starts no block job for a guest that has not run since it was restored. This lets such a guest run for
+    /// a moment.
+    pub fn wake_if_restored(&self) -> Result<()> {
+        if self.call("domstate", &["--reason"])?.trim() == "paused (migrating)" {
+            self.call("resume", &[])?;
+            self.call("suspend", &[])?;
+        }
+        Ok(())
+    }
+
     pub fn check_persistent(&self, domain: &str) -> Result<()> {
         ensure!(
             field(&self.call("dominfo", &[])?, "Persistent")? == "yes",

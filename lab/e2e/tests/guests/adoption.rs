@@ -3,7 +3,7 @@
 use std::ffi::OsStr;
 use std::fs;
 use std::os::unix::fs::symlink;
-use std::process::Command;
+use std::process::{Command, Output};
 
 use anyhow::{Context, Result, ensure};
 use tandem_cluster::harness::{Cable, CableFault, Ceph, Cluster, Fabric, San, run_tool, wait_for};
@@ -206,14 +206,23 @@ impl Scene {
         Ok(())
     }
 
-    /// Returns false if the command was done before it could be killed.
-    fn interrupt(&self, verb: &str, at: &str, delay: &str) -> Result<bool> {
+    /// Runs the command with `interrupting-virsh`, which takes these variables.
+    fn run_until_killed(
+        &self,
+        verb: &str,
+        variables: &[(&str, &str)],
+    ) -> Result<(Output, TempDir)> {
         let dir = TempDir::new_in(self.cluster.dir())?;
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/guests/interrupting-virsh");
         symlink(script, dir.path().join("virsh"))?;
         let path = format!("{}:{}", dir.path().display(), std::env::var("PATH")?);
-        let variables = [("PATH", &*path), ("KILL_AT", at), ("KILL_DELAY", delay)];
-        let output = self.command(verb).envs(variables).output()?;
+        Ok((self.command(verb).env("PATH", path).envs(variables.iter().copied()).output()?, dir))
+    }
+
+    /// Returns false if the command was done before it could be killed.
+    fn interrupt(&self, verb: &str, at: &str, delay: &str) -> Result<bool> {
+        let (output, _virsh) =
+            self.run_until_killed(verb, &[("KILL_AT", at), ("KILL_DELAY", delay)])?;
         ensure!(output.status.code() != Some(1), "{}", String::from_utf8_lossy(&output.stderr));
         eprintln!("{verb}, to be killed at {at} {delay}: {}", output.status);
         // Nobody repeats the command.
@@ -489,6 +498,18 @@ fn a_release_that_could_not_remove_its_disk_is_refused_before_any_pause() -> Res
     expect_refusal(&mut scene.command("release"), "each portal")?;
     scene.expect_adopted(true)?;
     scene.h1.expect_work()
+}
+
+#[test]
+fn a_release_is_finished_after_its_paused_guest_has_been_saved_and_restored() -> Result<()> {
+    let scene = Scene::new(lun()?, "churn")?;
+    scene.finish("adopt")?;
+    scene.run_until_killed("release", &[("KILL_AT", "snapshot-create"), ("KILL_STAND_IN", "1")])?;
+    scene.virsh("managedsave GUEST")?;
+    scene.virsh("start GUEST")?;
+    ensure!(scene.virsh("domstate GUEST")?.contains("paused"));
+    scene.finish("release")?;
+    scene.expect_sweep()
 }
 
 /// The commands lack root's way past a file's mode, as they do on NFS with `root_squash`.
