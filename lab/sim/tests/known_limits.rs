@@ -96,29 +96,3 @@ fn still_open_a_disk_stops_for_good_after_many_accepted_losses() -> Verdict {
     }
     panic!("the bug is fixed");
 }
-
-/// One member's flash takes 20 ms, and the quick one stalls once. The disk leaves the slow one only at random.
-#[test]
-fn still_open_a_short_stall_can_leave_a_disk_on_a_slow_mirror_for_over_a_second() -> Verdict {
-    let slow_writes_of_1000 = |world: &mut World| -> Verdict<usize> {
-        let (guest, mut writes) = (world.connect(OWNER, DISK).expect("it is attached"), Vec::new());
-        for at in 0..1000 {
-            writes.push(world.ask(guest, Ask::Write(at..at + 1)));
-            world.run_for(ms(2))?;
-        }
-        let is_slow = |id: &&_| world.answer(**id).is_some_and(|(_, took)| took >= ms(20));
-        Ok(writes.iter().filter(is_slow).count())
-    };
-    let mut world = scene(Layout::plain(3))?;
-    world.inject(Fault::FlashIsSlow(Node(1)));
-    assert_eq!(slow_writes_of_1000(&mut world)?, 0);
-    for _ in 0..30 {
-        world.inject_for(Fault::Paused(Node(2)), ms(100));
-        let slow = slow_writes_of_1000(&mut world)?;
-        if slow > 600 {
-            return Ok(());
-        }
-        slow_writes_of_1000(&mut world)?;
-    }
-    panic!("the bug is fixed");
-}

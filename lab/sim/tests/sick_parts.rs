@@ -231,3 +231,31 @@ fn so_does_one_that_was_waiting_for_destage_as_the_array_went() -> Verdict {
     }
     Ok(())
 }
+
+#[test]
+fn a_disk_that_a_stall_has_sent_to_a_slow_mirror_soon_goes_back_to_the_quick_one() -> Verdict {
+    let slow_writes_of_1000 = |world: &mut World| -> Verdict<usize> {
+        let (guest, mut writes) = (world.connect(OWNER, DISK).expect("it is attached"), Vec::new());
+        for at in 0..1000 {
+            writes.push(world.ask(guest, Ask::Write(at..at + 1)));
+            world.run_for(ms(2))?;
+        }
+        let is_slow = |id: &&_| world.answer(**id).is_some_and(|(_, took)| took >= ms(20));
+        Ok(writes.iter().filter(is_slow).count())
+    };
+    let mut layout = Layout::plain(3);
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 1);
+    world.attach(OWNER, DISK)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::FlashIsSlow(Node(1)));
+    slow_writes_of_1000(&mut world)?;
+    for _ in 0..30 {
+        assert_eq!(slow_writes_of_1000(&mut world)?, 0);
+        world.inject_for(Fault::Paused(Node(2)), ms(100));
+        // These are the writes of the stall, and of two heartbeats.
+        let slow = slow_writes_of_1000(&mut world)?;
+        assert!((1..=250).contains(&slow), "{slow}");
+    }
+    Ok(())
+}

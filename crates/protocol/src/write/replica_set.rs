@@ -90,6 +90,8 @@ struct Member {
     /// It has had its share of the log, and should make way for another partner.
     spent: bool,
     seek_from: Time,
+    /// The smoothed time that its acknowledgements took while it was last active.
+    round_trip: Option<Duration>,
 }
 
 /// What came of [`ReplicaSet::choose_active`].
@@ -124,8 +126,8 @@ impl ReplicaSet {
     pub fn add(&mut self, identity: Identity) {
         let used: MemberSet = self.members.iter().map(|member| member.bit).collect();
         let bit = MemberSet::of(used.0.trailing_ones());
-        let (granted, spent, seek_from) = (None, false, Time(0));
-        self.members.push(Member { identity, bit, granted, spent, seek_from });
+        let (granted, spent, seek_from, round_trip) = (None, false, Time(0), None);
+        self.members.push(Member { identity, bit, granted, spent, seek_from, round_trip });
     }
 
     /// Stops counting a member and its lease. Returns its bit, which may be given out again.
@@ -256,7 +258,9 @@ impl ReplicaSet {
         let member = self.members.iter_mut().find(|member| from.is(&member.identity))?;
         member.granted = member.granted.max(Some((asked_at, Reverse(now))));
         if for_records && self.active.has(member.bit) {
-            self.round_trip = ((self.round_trip * 7 + sample) / 8).min(MAX_ROUND_TRIP);
+            let smooth = |before: Duration| ((before * 7 + sample) / 8).min(MAX_ROUND_TRIP);
+            self.round_trip = smooth(self.round_trip);
+            member.round_trip = Some(member.round_trip.map_or(sample, smooth));
         }
         Some(member.bit)
     }
@@ -324,6 +328,26 @@ impl ReplicaSet {
         Some([weigh(true).max()?, weigh(false).min()?])
     }
 
+    /// Leaves the slowest mirror for a standby with room that was much quicker when it was last active. A mirror
+    /// that is always slow raises the delay of a hedge above its own time, so no hedge would get away from it.
+    fn return_to_quicker(&mut self, hosts: &impl Hosts) -> bool {
+        let timed = |member: &Member| Some((member.round_trip?, member.bit));
+        let is_fit = |member: &&Member| {
+            let has_room =
+                hosts.fullness_of(&member.identity).is_some_and(|it| it < Fullness::SLOW);
+            has_room && !member.spent && hosts.is_prompt(member.identity.host)
+        };
+        let slowest = self.side(true).filter_map(timed).max();
+        let quickest = self.side(false).filter(is_fit).filter_map(timed).min();
+        let Some(((slow, out), (quick, into))) = slowest.zip(quickest) else { return false };
+        let is_worthwhile = slow > quick * 2 + self.hedge_after;
+        if is_worthwhile {
+            self.active = self.active.without(out).with(into);
+            self.round_trip = quick;
+        }
+        is_worthwhile
+    }
+
     /// Leaves a mirror that is full enough to slow this disk, for a standby that is well short of
     /// that. Returns whether it did.
     ///
@@ -366,8 +390,12 @@ impl ReplicaSet {
         let one_in = if fullest >= Fullness::SHORT && emptiest < fullest { 2 } else { 8 };
         let is_paid_for =
             |at: Seq| (at..committed).bytes() >= flooding_bytes * COMMITTED_PER_RESENT;
-        let uneven =
-            worth_a_try && rng.u8(..one_in) == 0 && self.exchanged_at.is_none_or(is_paid_for);
+        let is_affordable = self.exchanged_at.is_none_or(is_paid_for);
+        if !spent && is_affordable && self.return_to_quicker(hosts) {
+            self.exchanged_at = Some(committed);
+            return true;
+        }
+        let uneven = worth_a_try && rng.u8(..one_in) == 0 && is_affordable;
         if spent {
             self.rotated_at = Some(committed);
             self.members.iter_mut().for_each(|member| member.spent = member.bit == out);
