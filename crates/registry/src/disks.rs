@@ -13,7 +13,7 @@ use tandem_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::keys::{decode, encode, reads_of, revision_of};
+use crate::keys::{decode, encode, paired_reads_of, reads_of, revision_of};
 use crate::link::{REFUSED_PAUSE, RETRY_PAUSE, TIMEOUT};
 use crate::scan::NOW;
 use crate::{Error, Label, Registry, Result};
@@ -96,15 +96,22 @@ impl Registry {
     pub async fn serve(&self, request: RegistryOp) -> RegistryReply {
         // A little over one call's timeout, so that a silent connection is found out and replaced.
         let calls = match request {
-            RegistryOp::Get(_) => 1,
-            // A swap may first wait for the write before its own.
-            RegistryOp::GetIfWritable(_) | RegistryOp::CompareAndSwap { .. } => 2,
+            // A read or a swap may first wait for the one before its own.
+            RegistryOp::Get(_)
+            | RegistryOp::GetIfWritable(_)
+            | RegistryOp::CompareAndSwap { .. } => 2,
             RegistryOp::Scan(_) | RegistryOp::Halt { .. } => 3,
         };
-        let is_queued = matches!(request, RegistryOp::CompareAndSwap { .. });
+        let is_queued = matches!(request, RegistryOp::Get(_) | RegistryOp::CompareAndSwap { .. });
+        let limit = self.patience().limit(TIMEOUT);
         let attempt =
-            async { timeout(calls * TIMEOUT + TIMEOUT / 4, self.attempt(request)).await.ok() };
-        match if is_queued { attempt.await } else { self.window().send(attempt).await.flatten() } {
+            async { timeout(calls * limit + limit / 4, self.attempt(request)).await.ok() };
+        let outcome = if is_queued {
+            attempt.await
+        } else {
+            self.window().send(limit, attempt).await.flatten()
+        };
+        match outcome {
             Some(Ok(reply)) => return reply,
             Some(Err(error @ Error::Unreadable { .. })) => {
                 tracing::error!(%error);
@@ -128,7 +135,9 @@ impl Registry {
                 self.cluster().await?.era()?;
                 RegistryReply::Current(Box::new(self.get(disk).await?))
             }
-            RegistryOp::Get(disk) => RegistryReply::Current(Box::new(self.get(disk).await?)),
+            RegistryOp::Get(disk) => {
+                RegistryReply::Current(Box::new(self.get_in_turn(disk).await?))
+            }
             RegistryOp::CompareAndSwap { expected, entry, new_hosts, over, haste } => {
                 match self.swap_over(over, expected, &entry, new_hosts, haste).await? {
                     Ok(revision) => {
@@ -151,13 +160,24 @@ impl Registry {
 
     /// Reads an entry.
     pub async fn get(&self, disk: DiskId) -> Result<Stored> {
+        self.get_all(&[disk]).await?.remove(0)
+    }
+
+    /// Reads as many entries as fit in one request.
+    pub(crate) async fn get_all(&self, disks: &[DiskId]) -> Result<Vec<Result<Stored>>> {
+        let reads = Vec::from_iter(disks.iter().flat_map(|it| self.read_either_place(*it, NOW)));
         let read = Txn::new().when(Vec::from_iter(self.is_own_cluster()));
-        let response = self.transact(read.and_then(self.read_either_place(disk, NOW))).await?;
+        let response = self.transact(read.and_then(reads)).await?;
         if !response.succeeded() {
             return Err(self.reject_cluster().await);
         }
-        let found = reads_of(&response).flatten().next();
-        stored(disk, found.as_ref(), revision_of(response.header())).inspect(|it| self.note(it))
+        let (mut found, now) = (paired_reads_of(&response), revision_of(response.header()));
+        let decode = |disk: &DiskId| {
+            let pair =
+                found.next().ok_or(Error::Unavailable("it answered another request".into()))?;
+            stored(*disk, pair.as_ref(), now).inspect(|it| self.note(it))
+        };
+        Ok(disks.iter().map(decode).collect())
     }
 
     pub(crate) fn note(&self, stored: &Stored) {

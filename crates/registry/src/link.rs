@@ -22,20 +22,20 @@ use tonic::transport::Endpoint;
 use crate::cluster::Binding;
 use crate::join::Registration;
 use crate::keys::Keys;
+use crate::patience::Patience;
+use crate::shared_reads::WaitingReads;
 use crate::swap_queues::SwapQueues;
 use crate::swaps::Waiting;
 use crate::window::Window;
 use crate::{Error, Result};
 
-/// How long a call waits for a connection and an answer.
+/// How long a call waits for a connection and an answer, unless etcd has been [slow](Patience).
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(2);
 /// The pause between attempts, so that an outage costs little CPU.
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// While no member answers, the pause doubles up to this, and up to as much again is added at random. So a
 /// fleet does not return to etcd all at once, and each host still does before its lease lapses.
 const LONGEST_PAUSE: Duration = Duration::from_millis(600);
-/// How long a member that is slow has to show that it is there.
-const SIGN_OF_LIFE: Duration = Duration::from_millis(300);
 /// A member that has served nothing for this long is left, even if it is there.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(6);
 /// The pause after a refusal that lasts until an operator acts. Every owner has a compare-and-swap
@@ -55,7 +55,7 @@ pub struct Settings {
 
 /// A client of the registry. It connects when first used, and clones share the connection.
 ///
-/// Every call answers within a few seconds, if only with [`Error::Unavailable`].
+/// Every call answers within a few seconds, or longer while etcd is slow, if only with [`Error::Unavailable`].
 #[derive(Clone)]
 pub struct Registry(Arc<Shared>);
 
@@ -85,6 +85,8 @@ struct Shared {
     free_to_rejoin: CancellationToken,
     queues: Mutex<SwapQueues<Waiting>>,
     window: Window,
+    waiting_reads: Mutex<WaitingReads>,
+    patience: Arc<Patience>,
 }
 
 #[derive(Clone)]
@@ -94,17 +96,17 @@ pub(crate) struct EtcdConnection {
     /// Whoever finds the connection wanting says so here, and all its users move on.
     pub broken: CancellationToken,
     last_served: Arc<Mutex<Instant>>,
+    patience: Arc<Patience>,
 }
 
 impl EtcdConnection {
-    /// Waits `time_limit` for the answer to a `call` that needs a quorum.
+    /// Waits `time_limit` or longer for the answer to a `call` that needs a quorum.
     pub async fn expect<T>(
         &self,
         time_limit: Duration,
         call: impl Future<Output = std::result::Result<T, etcd_client::Error>>,
     ) -> Result<T> {
-        let answer = timeout(time_limit, call).await.map_err(|_| Error::timed_out());
-        let answer = answer.and_then(|answer| Ok(answer?));
+        let answer = self.patience.wait(time_limit, call).await;
         if let Err(error @ Error::Unavailable(_)) = &answer {
             self.leave_unless_busy(error).await;
         }
@@ -117,16 +119,12 @@ impl EtcdConnection {
         *self.last_served.lock() = Instant::now();
     }
 
-    /// Gives up on the connection after an `error`, unless its member is only slow. A new connection costs etcd
-    /// a watch and a read for each of the host's disks, and so would keep it slow.
+    /// Gives up on the connection after an `error`, unless its member is only slow.
     pub async fn leave_unless_busy(&self, error: &Error) {
-        let may_be_busy =
-            error.is_timeout() && self.last_served.lock().elapsed() < LONGEST_STANDSTILL;
-        let is_busy = may_be_busy && {
-            let status = timeout(SIGN_OF_LIFE, Box::pin(self.client.clone().status())).await;
-            status.is_ok_and(|answer| answer.is_ok_and(|it| it.leader() != 0))
-        };
-        if !is_busy {
+        let has_served =
+            self.last_served.lock().elapsed() < self.patience.limit(LONGEST_STANDSTILL);
+        let may_be_busy = error.is_timeout() && has_served;
+        if !(may_be_busy && self.patience.is_only_slow(self.client.clone()).await) {
             self.broken.cancel();
         }
     }
@@ -153,6 +151,8 @@ impl Registry {
             free_to_rejoin,
             queues: Mutex::new(SwapQueues::new(Instant::now())),
             window: Window::default(),
+            waiting_reads: Mutex::default(),
+            patience: Arc::default(),
         }))
     }
 
@@ -228,6 +228,14 @@ impl Registry {
 
     pub(crate) fn window(&self) -> &Window {
         &self.0.window
+    }
+
+    pub(crate) fn patience(&self) -> &Patience {
+        &self.0.patience
+    }
+
+    pub(crate) fn waiting_reads(&self) -> MutexGuard<'_, WaitingReads> {
+        self.0.waiting_reads.lock()
     }
 
     pub(crate) fn queues(&self) -> MutexGuard<'_, SwapQueues<Waiting>> {
@@ -315,7 +323,8 @@ impl Registry {
                     self.0.connected.send_modify(|newest| newest.0 += 1);
                     let (number, broken) = (*self.0.connected.borrow(), CancellationToken::new());
                     let last_served = Arc::new(Mutex::new(Instant::now()));
-                    *slot = Some(EtcdConnection { client, number, broken, last_served });
+                    let patience = self.0.patience.clone();
+                    *slot = Some(EtcdConnection { client, number, broken, last_served, patience });
                 }
                 Err(failure) => {
                     // An etcd that answers, but is the wrong one, is news even after an outage.

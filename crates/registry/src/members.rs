@@ -95,8 +95,8 @@ impl Registry {
             return Ok(self.prefer(quickest, best).await);
         }
         for Answer { address, client, standing } in &answers {
-            let halt = timeout(TIMEOUT, self.halt_if_gone_back(client.clone(), *standing)).await;
-            let halt = halt.unwrap_or_else(|_| Err(Error::timed_out()));
+            let halt = self.halt_if_gone_back(client.clone(), *standing);
+            let halt = self.patience().wait(TIMEOUT, halt).await;
             halt.map_err(|error| NoMember::at(address, error))?;
         }
         let since = *self.none_open_since().get_or_insert_with(Instant::now);
@@ -130,7 +130,7 @@ impl Registry {
         fastrand::shuffle(&mut addresses);
         let mut asked: FuturesUnordered<_> = addresses.into_iter().map(|it| self.ask(it)).collect();
         let (mut answers, mut failures) = (Vec::new(), Vec::new());
-        let mut deadline = Instant::now() + 2 * CONNECT_TIMEOUT;
+        let mut deadline = Instant::now() + 2 * self.patience().limit(CONNECT_TIMEOUT);
         while let Ok(Some(outcome)) = timeout_at(deadline, asked.next()).await {
             match outcome {
                 Ok(answer) => {
@@ -149,17 +149,19 @@ impl Registry {
     }
 
     async fn ask<'a>(&self, address: &'a str) -> std::result::Result<Answer<'a>, NoMember> {
-        let asking = async {
-            let client = self.connect(address).await?;
-            let found = try_join(self.standing(client.clone()), self.is_restored(client.clone()));
-            let standing = match Box::pin(found).await? {
-                (Standing::Open(era, _), true) => Standing::Restored(era),
-                (standing, _) => standing,
-            };
-            Ok(Answer { address, standing, client })
+        let client = self.connect(address).await.map_err(|it| NoMember::at(address, it))?;
+        let found = try_join(self.standing(client.clone()), self.is_restored(client.clone()));
+        let standing = match self.patience().wait(CONNECT_TIMEOUT, Box::pin(found)).await {
+            Ok((Standing::Open(era, _), true)) => Standing::Restored(era),
+            Ok((standing, _)) => standing,
+            Err(error) => {
+                if error.is_timeout() {
+                    self.patience().is_only_slow(client).await;
+                }
+                return Err(NoMember::at(address, error));
+            }
         };
-        let answer = timeout(CONNECT_TIMEOUT, asking).await;
-        answer.unwrap_or_else(|_| Err(Error::timed_out())).map_err(|it| NoMember::at(address, it))
+        Ok(Answer { address, standing, client })
     }
 
     /// Each member that cannot serve a read within `patience`, and why. A lone member is not asked,
@@ -214,8 +216,7 @@ impl Registry {
         let mut next_comparison = Instant::now() + COMPARISON_PERIOD;
         let mut next_record = (Era(0), 0);
         loop {
-            let status = timeout(TIMEOUT, link.client.clone().status()).await;
-            let status = status.map_err(|_| Error::timed_out())??;
+            let status = self.patience().wait(TIMEOUT, link.client.clone().status()).await?;
             self.set_full(status.errors().iter().any(|it| it.contains("NOSPACE")));
 
             let mut best = None;
@@ -223,8 +224,7 @@ impl Registry {
                 best = self.ask_members().await.0.iter().map(|it| it.standing).max();
             }
             // This read comes last, so no member of the same quorum has shown a later revision.
-            let own = timeout(TIMEOUT, self.standing(link.client.clone())).await;
-            let own = own.map_err(|_| Error::timed_out())??;
+            let own = self.patience().wait(TIMEOUT, self.standing(link.client.clone())).await?;
             link.note_served();
             self.set_halted(!own.is_open());
             if best > Some(own) {
@@ -236,7 +236,7 @@ impl Registry {
             {
                 // A failure, as when etcd is over its quota, says nothing against the member.
                 let record = self.record_raft_index(link.client.clone(), era, status.raft_index());
-                if let Ok(Ok(due)) = timeout(TIMEOUT, record).await {
+                if let Ok(due) = self.patience().wait(TIMEOUT, record).await {
                     next_record = (era, due);
                 }
             }

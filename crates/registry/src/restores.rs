@@ -6,13 +6,12 @@
 use etcd_client::{Client, KeyValue, Txn, TxnOp};
 use futures_util::future::try_join;
 use tandem_protocol::{Era, FOURTH_FORMAT, Revision};
-use tokio::time::timeout;
 
 use crate::disks::unchanged;
 use crate::format::format_in;
 use crate::keys::{decode, encode, reads_of};
 use crate::link::TIMEOUT;
-use crate::{Error, Registry, Result};
+use crate::{Registry, Result};
 
 /// The index at which the key is raised from `recorded`. A restore is missed once its new log is as long as that key says.
 fn next_raise(recorded: u64) -> u64 {
@@ -40,7 +39,7 @@ impl Registry {
         let ask = |mut member: Client| async move { Ok((member.status().await?, member)) };
         let (status, member) = self.call(ask).await?;
         let record = self.record_raft_index(member, era, status.raft_index());
-        timeout(TIMEOUT, record).await.map_err(|_| Error::timed_out())?.map(drop)
+        self.patience().wait(TIMEOUT, record).await.map(drop)
     }
 
     /// Records that the log of a member which is open in `era` has `reached` an index, if that is due.

@@ -9,8 +9,6 @@ use std::time::Duration;
 use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{Instant, timeout};
 
-use crate::link::TIMEOUT;
-
 const REQUESTS_AT_ONCE: u32 = 8;
 const SLOW_ANSWER: Duration = Duration::from_millis(150);
 
@@ -31,9 +29,9 @@ impl Default for Window {
 }
 
 impl Window {
-    /// Makes a request in its turn. Returns `None`, without having begun it, if that does not come soon.
-    pub async fn send<T>(&self, request: impl Future<Output = T>) -> Option<T> {
-        let _turn = timeout(TIMEOUT, self.turn()).await.ok()?;
+    /// Makes a request in its turn. Returns `None`, without having begun it, if that does not come within `limit`.
+    pub async fn send<T>(&self, limit: Duration, request: impl Future<Output = T>) -> Option<T> {
+        let _turn = timeout(limit, self.turn()).await.ok()?;
         let sent = Instant::now();
         let answer = request.await;
         self.is_slow.store(sent.elapsed() > SLOW_ANSWER, Relaxed);
@@ -57,6 +55,7 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::link::TIMEOUT;
 
     #[tokio::test]
     async fn a_slow_answer_leaves_room_for_one_request() {
@@ -67,11 +66,11 @@ mod tests {
                 begun.update(|count| count + 1);
                 std::future::pending::<()>().await;
             };
-            join_all((0..20).map(|_| window.send(request()))).now_or_never();
+            join_all((0..20).map(|_| window.send(TIMEOUT, request()))).now_or_never();
             begun.get()
         };
         assert_eq!(begun_of_many(), REQUESTS_AT_ONCE);
-        window.send(async { sleep(2 * SLOW_ANSWER).await }).await;
+        window.send(TIMEOUT, async { sleep(2 * SLOW_ANSWER).await }).await;
         assert_eq!(begun_of_many(), 1);
     }
 }

@@ -5,9 +5,11 @@ mod etcd;
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::time::Duration;
 
 use etcd::{Etcd, answered, in_time, registry_at};
 use futures_util::FutureExt;
+use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tandem_cluster::harness::{Cable, CableFault, FileMode};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
@@ -1030,4 +1032,50 @@ async fn tombstones_leave_the_listing_and_are_still_found() {
     watches.watch(DiskId(2));
     let first = in_time("the entry", entries.wait_for(Option::is_some)).await.unwrap();
     assert!(first.as_ref().is_some_and(is_tombstone));
+}
+
+#[tokio::test]
+async fn a_host_works_with_an_etcd_whose_every_answer_is_late() {
+    let etcd = Etcd::start(1);
+    let direct = etcd.registry();
+    create(&direct, 1).await;
+    let cable = Cable::new(etcd.address(0).parse().unwrap()).unwrap();
+    let (registry, watches) = (registry_at(vec![cable.address().to_string()]), Watches::default());
+    let (mut entries, _fleet) = follow(registry.clone(), watches.clone());
+    watches.watch(DiskId(1));
+    see_watermark(&mut entries, 0).await;
+
+    // It slows down by steps, as under a load that grows. The last is beyond the usual limit of a new connection.
+    for (round, delay) in [(1, 200), (2, 500), (3, 900)] {
+        cable.delay_by(Duration::from_millis(delay));
+        amend(&registry, 1, |entry| entry.watermark = Seq(round)).await;
+        see_watermark(&mut entries, round).await;
+    }
+    cable.fail(CableFault::Closed).unwrap();
+    cable.mend();
+    amend(&direct, 1, |entry| entry.watermark = Seq(4)).await;
+    see_watermark(&mut entries, 4).await;
+}
+
+#[tokio::test]
+async fn disks_that_wait_for_a_slow_etcd_are_read_in_one_request() {
+    let etcd = Etcd::start(1);
+    create(&etcd.registry(), 7).await;
+    let cable = Cable::new(etcd.address(0).parse().unwrap()).unwrap();
+    let registry = registry_at(vec![cable.address().to_string()]);
+    answered(async || registry.get(DiskId(7)).await).await;
+    cable.delay_by(Duration::from_millis(300));
+    let ask_for_all = async {
+        loop {
+            let replies = join_all((0..60).map(|id| registry.serve(RegistryOp::Get(DiskId(id)))));
+            let replies = replies.await;
+            if matches!(replies[0], RegistryReply::Current(_)) {
+                return replies;
+            }
+        }
+    };
+    for (id, reply) in (0..).zip(in_time("an answer", ask_for_all).await) {
+        let RegistryReply::Current(stored) = reply else { panic!("disk {id} was not read") };
+        assert_eq!((stored.disk, stored.entry.is_some()), (DiskId(id), id == 7));
+    }
 }
