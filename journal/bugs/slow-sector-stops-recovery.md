@@ -33,9 +33,9 @@ Such a disk takes two runs, and other stopped disks wait with the second. `disk 
 
 ## What is left
 
-A sector that takes over four minutes keeps its disk stopped. So does a sector of the superblock that takes over 10 s, or 4 s with several portals. Nothing is lost, and the disk opens once the array has repaired the sector, or fails it sooner.
+A sector that takes over four minutes keeps its disk stopped. So does a sector of the superblock that takes over the minute that a command of the array has, or 4 s with several portals. Nothing is lost, and the disk opens once the array has repaired the sector, or fails it sooner.
 
-The superblock's read is what tells a LUN that has stalled from one that works. Giving that four minutes too would make a run wait that long for every sixteen stopped disks of a stalled array. It was not tried.
+The superblock's read is what tells a LUN that has stalled from one that works. Giving that four minutes too would make a run wait that long for every sixteen stopped disks of a stalled array. So they [share half of the command's time](commands-take-a-deadline-for-a-verdict.md).
 
 ## Attack
 

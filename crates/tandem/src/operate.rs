@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::ffi::OsString;
+use std::io::{IsTerminal, Write, stderr};
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
@@ -20,6 +21,7 @@ use crate::global::Global;
 
 const QUIET_START: Duration = Duration::from_millis(700);
 const REDRAW_PERIOD: Duration = Duration::from_millis(120);
+const QUIET_OUTAGE: Duration = Duration::from_secs(5);
 const BAR: &str = "{spinner} {elapsed:>3} [{bar:24}] {percent:>3}% {prefix}{wide_msg}";
 const SPINNER: &str = "{spinner} {elapsed:>3} {wide_msg}";
 
@@ -112,6 +114,18 @@ async fn wait_for<T>(
     tokio::select! {
         result = operator.within(limit, operation(operator)) => result,
         never = draw(operator.progress()), if !global.json => match never {},
+        never = tell_of_outage(operator), if !global.json && !stderr().is_terminal() => match never {},
+    }
+}
+
+/// A script's log has no line of progress, so it is told once why nothing happens.
+async fn tell_of_outage(operator: &Operator) -> Infallible {
+    loop {
+        sleep(QUIET_OUTAGE).await;
+        if let Some(outage) = operator.etcd_outage() {
+            writeln!(stderr(), "tandem: still waiting: {outage}").ok();
+            return std::future::pending().await;
+        }
     }
 }
 

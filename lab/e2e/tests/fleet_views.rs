@@ -1,6 +1,7 @@
 //! `status`, the lists and errors' codes, as an operator and a script see them.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 
 use anyhow::{Result, ensure};
 use serde_json::Value;
@@ -153,5 +154,19 @@ fn tuning_reloads_under_a_guest_and_status_names_the_hosts_that_differ() -> Resu
     guest.write(0, &[2; 4096])?;
     let view = cluster.wait_for_disk("vm", "it to drain", |it| it.dirty_bytes == Some(0))?;
     assert_eq!(view.epoch, epoch);
+    Ok(())
+}
+
+#[test]
+fn a_command_without_a_terminal_says_that_it_waits_for_etcd_and_then_goes_on() -> Result<()> {
+    let cluster = hosts(2).up()?;
+    cluster.kill("etcd")?;
+    let mut create = cluster.command(&["disk", "create", "vm", "--size", "8M"]);
+    let mut create = create.stdout(Stdio::null()).stderr(Stdio::piped()).spawn()?;
+    let mut said = String::new();
+    BufReader::new(create.stderr.as_mut().expect("it is piped")).read_line(&mut said)?;
+    ensure!(said.starts_with("tandem: still waiting: etcd does not answer"), "{said}");
+    cluster.start("etcd")?;
+    ensure!(create.wait()?.success());
     Ok(())
 }

@@ -762,11 +762,27 @@ fn still_open_a_superblock_sector_that_is_slow_to_fail_keeps_its_disk_stopped() 
     let (mut san, slot) = (San::tgt(200 * MIB)?, 8 * MIB + JOURNAL - (64 << 10));
     let (cluster, drive, _valve, _) = before_recovery(&mut san)?;
     drive.set(FileMode::SectorHung(slot));
-    recovery_leaves_it_stopped(&cluster, &[])?;
-    recovery_leaves_it_stopped(&cluster, &["--accept-loss", "vm"])?;
+    recovery_leaves_it_stopped(&cluster, &["--timeout", "1m"])?;
+    recovery_leaves_it_stopped(&cluster, &["--timeout", "1m", "--accept-loss", "vm"])?;
     drive.set(FileMode::BadSector(slot));
     wait_for("the disk to open", || cluster.run(&["recover", "--yes", "--accept-loss", "vm"]))?;
     Ok(())
+}
+
+#[test]
+fn one_recovery_opens_a_disk_whose_volume_is_too_slow_to_hold_the_others_up() -> Result<()> {
+    let (mut san, slot) = (San::tgt(200 * MIB)?, 8 * MIB + JOURNAL - (64 << 10));
+    let (cluster, drive, _valve, mut disk) = before_recovery(&mut san)?;
+    drive.set(FileMode::SectorHung(slot));
+    let mut recovery = cluster.command(&["recover", "--yes", "--timeout", "10m"]);
+    let mut recovery = recovery.stdout(Stdio::null()).spawn()?;
+    wait_until("the read", || drive.hung_operations() > 0)?;
+    wait_for("etcd to open", || cluster.create_disk("other", "8M"))?;
+    std::thread::sleep(Duration::from_secs(12));
+    drive.set(FileMode::Working);
+    ensure!(recovery.wait()?.success(), "the disk stays stopped");
+    disk.uri = cluster.attach("vm", "h1")?.nbd;
+    disk.check(8 * MIB)
 }
 
 /// The first run waits a minute for such a sector. With a second portal, a path has only 4 s.

@@ -1,7 +1,7 @@
 //! `tandem recover`'s way to the hosts, etcd and the array. [`tandem_protocol::recovery`] decides
 //! everything, and the order of the steps.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ use crate::Error;
 use crate::api::{HostClient, LedgerAnswer};
 use crate::error::Result;
 
-/// How long one call to a host or a volume may take.
+/// How long one call to a host or a volume may take, while every disk waits for it.
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a host has to join etcd and write its ledger. It may have to wait out its last run's lease.
 const HOST_PATIENCE: Duration = Duration::from_secs(30);
@@ -41,13 +41,34 @@ impl Operator {
         recovery::plan(&Site::new(self, options), options).await
     }
 
-    /// Rebuilds what etcd has lost. If another recovery overtakes this one, it lets that finish, and
-    /// then does whatever is left.
+    /// Rebuilds what etcd has lost. It opens etcd for the disks whose volumes answer in time, and then
+    /// goes on with the rest.
     pub async fn recover(&self, options: &Options) -> Result<Plan> {
+        let (mut plan, was_any_late) = self.recover_once(options).await?;
+        if !(was_any_late && plan.applied && plan.diagnosis.is_some()) {
+            return Ok(plan);
+        }
+        let options = Options { restored: false, discard: Vec::new(), ..options.clone() };
+        // If this fails, the first plan says what is left to do.
+        let rest = timeout(self.time_left() / 4 * 3, self.recover_once(&options)).await;
+        if let Ok(Ok((rest @ Plan { applied: true, .. }, _))) = rest {
+            for disk in &mut plan.disks {
+                if let Some(later) = rest.disks.iter().find(|it| it.id == disk.id) {
+                    disk.clone_from(later);
+                }
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Also returns whether any volume was too slow. If another recovery overtakes this one, it lets that
+    /// finish, and then does whatever is left.
+    async fn recover_once(&self, options: &Options) -> Result<(Plan, bool)> {
         loop {
-            match recovery::recover(&Site::new(self, options), options).await {
+            let site = Site::new(self, options);
+            match recovery::recover(&site, options).await {
                 Err(Error::Recovery(overtaken @ Refused::Overtaken)) => self.note(overtaken),
-                result => return result,
+                result => return Ok((result?, site.was_any_late.get())),
             }
             while self.with_retries(|| self.registry.cluster()).await?.era().is_err() {
                 sleep(POLL).await;
@@ -71,12 +92,25 @@ struct Site<'a> {
     formats: RefCell<BTreeMap<HostId, u16>>,
     /// What the hosts and etcd last said.
     facts: RefCell<Facts>,
+    /// Whether a call to some volume has timed out.
+    was_any_late: Cell<bool>,
 }
 
 impl<'a> Site<'a> {
     fn new(operator: &'a Operator, options: &'a Options) -> Self {
         let (records, clients, opened, left_stopped, formats, facts) = Default::default();
-        Self { operator, options, records, clients, opened, left_stopped, formats, facts }
+        let was_any_late = Cell::default();
+        Self {
+            operator,
+            options,
+            records,
+            clients,
+            opened,
+            left_stopped,
+            formats,
+            facts,
+            was_any_late,
+        }
     }
 
     /// The newest format of any of this cluster's hosts that has recorded a disk. Other hosts may have theirs from a cluster
@@ -188,7 +222,8 @@ impl<'a> Site<'a> {
         answer
     }
 
-    /// Makes a call for each volume, and gives up on those that cannot be reached.
+    /// Makes a call for each volume, and gives up on those that cannot be reached. One that only its own stopped
+    /// disk waits for has until half of the command's time is gone, if that is later than the `limit`.
     async fn at_volumes<'d, D: 'd, T>(
         &self,
         disks: impl IntoIterator<Item = (&'d DiskSpec, D)>,
@@ -196,18 +231,26 @@ impl<'a> Site<'a> {
         call: impl AsyncFn(&DiskSpec, &D) -> std::result::Result<T, AdminError>,
     ) -> BTreeMap<DiskId, std::result::Result<T, String>> {
         self.operator.note("the array has not answered");
-        let give_up_at = Instant::now() + ARRAY_PATIENCE;
+        let (began, half) = (Instant::now(), self.operator.time_left() / 2);
+        let give_up_at = began + ARRAY_PATIENCE;
         let persist = async |(spec, detail): (&DiskSpec, D)| loop {
             if spec.volume.encrypted_password().is_some() {
                 return (spec.id, Err(PASSWORD_NEEDED.into()));
             }
+            let limit = match self.left_stopped.borrow().contains(&spec.id) {
+                true => limit.max(half.saturating_sub(began.elapsed())),
+                false => limit,
+            };
             let result = match timeout(limit, call(spec, &detail)).await {
                 Ok(Err(AdminError::Unreachable { .. })) if Instant::now() < give_up_at => {
                     sleep(POLL).await;
                     continue;
                 }
                 Ok(result) => result.map_err(|error| error.to_string()),
-                Err(_) => Err("the array does not answer".into()),
+                Err(_) => {
+                    self.was_any_late.set(true);
+                    Err("the array does not answer".into())
+                }
             };
             return (spec.id, result);
         };

@@ -9,8 +9,9 @@ use tandem_log::{DiskId, HostId};
 use tandem_protocol::Entry;
 use tandem_registry::Fleet;
 use tandem_tls::Role;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::lull::Lull;
 use super::{Operator, POLL};
 use crate::api::{CallError, HostClient, HostStatus, LatencyReport, TraceReport};
 use crate::error::Result;
@@ -195,7 +196,7 @@ impl Operator {
         hosts: impl IntoIterator<Item = HostId>,
         fleet: impl Future<Output = Option<Fleet>> + Clone,
     ) -> Answers {
-        let deadline = Instant::now() + self.time_limit.get();
+        let lull = Lull::new(self.time_limit.get(), self.time_left() / 2);
         let asks = hosts.into_iter().map(async |host| {
             let absent = async {
                 sleep(ABSENT_HOST_TIMEOUT).await;
@@ -203,8 +204,10 @@ impl Operator {
                     std::future::pending::<()>().await;
                 }
             };
-            let given_up = timeout_at(deadline, absent).map(drop);
-            (host, self.ask(host, given_up).await)
+            let given_up = async {
+                tokio::select! { () = lull.wait() => {}, () = absent => {} }
+            };
+            (host, self.ask(host, given_up).await.inspect(|_| lull.note_answer()))
         });
         join_all(asks).await.into_iter().collect()
     }
