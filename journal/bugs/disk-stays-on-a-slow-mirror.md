@@ -11,6 +11,7 @@ The slow member won a hedge. Its answers then raised the delay before the next h
 ## Fix
 
 Each member keeps the round trip that it had while it was last active. At a heartbeat, the disk goes back to a standby with room if its mirror takes over twice as long, plus `hedge_after`.
+A disk with drafts staged does not: in the first version, forty of them sent their drafts again in one heartbeat, and a story of floods failed.
 Hedging by the quickest member was not built. In a surge, an idle standby's old figure would have had every record hedged.
 
 ## Test

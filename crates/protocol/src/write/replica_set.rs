@@ -259,8 +259,8 @@ impl ReplicaSet {
         member.granted = member.granted.max(Some((asked_at, Reverse(now))));
         if for_records && self.active.has(member.bit) {
             let smooth = |before: Duration| ((before * 7 + sample) / 8).min(MAX_ROUND_TRIP);
-            self.round_trip = smooth(self.round_trip);
             member.round_trip = Some(member.round_trip.map_or(sample, smooth));
+            self.round_trip = smooth(self.round_trip);
         }
         Some(member.bit)
     }
@@ -330,7 +330,7 @@ impl ReplicaSet {
 
     /// Leaves the slowest mirror for a standby with room that was much quicker when it was last active. A mirror
     /// that is always slow raises the delay of a hedge above its own time, so no hedge would get away from it.
-    fn return_to_quicker(&mut self, hosts: &impl Hosts) -> bool {
+    pub fn return_to_quicker(&mut self, hosts: &impl Hosts) -> bool {
         let timed = |member: &Member| Some((member.round_trip?, member.bit));
         let is_fit = |member: &&Member| {
             let has_room =
@@ -390,12 +390,8 @@ impl ReplicaSet {
         let one_in = if fullest >= Fullness::SHORT && emptiest < fullest { 2 } else { 8 };
         let is_paid_for =
             |at: Seq| (at..committed).bytes() >= flooding_bytes * COMMITTED_PER_RESENT;
-        let is_affordable = self.exchanged_at.is_none_or(is_paid_for);
-        if !spent && is_affordable && self.return_to_quicker(hosts) {
-            self.exchanged_at = Some(committed);
-            return true;
-        }
-        let uneven = worth_a_try && rng.u8(..one_in) == 0 && is_affordable;
+        let uneven =
+            worth_a_try && rng.u8(..one_in) == 0 && self.exchanged_at.is_none_or(is_paid_for);
         if spent {
             self.rotated_at = Some(committed);
             self.members.iter_mut().for_each(|member| member.spent = member.bit == out);

@@ -131,13 +131,12 @@ impl WritePath<'_> {
             false => 0,
         };
         let (bytes, rng) = (self.node.tuning.get().rotate_bytes, &self.node.rng);
-        if replicas.rotate(
-            self.node,
-            commits.committed(),
-            bytes,
-            flooding_bytes,
-            &mut rng.borrow_mut(),
-        ) {
+        // Drafts would be sent again, and by all disks in the same heartbeat.
+        let is_cheap = flooding_bytes == 0 && staging.bytes(replicas.active()) == 0;
+        let committed = commits.committed();
+        if is_cheap && replicas.return_to_quicker(self.node)
+            || replicas.rotate(self.node, committed, bytes, flooding_bytes, &mut rng.borrow_mut())
+        {
             self.send_pending();
         }
     }
