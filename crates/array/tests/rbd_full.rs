@@ -6,7 +6,7 @@ mod common;
 use common::images::{DISK_BYTES, add, host_on};
 use common::{Host, token, write};
 use tandem_cluster::harness::{Ceph, wait_until};
-use tandem_protocol::{ArrayError, ArrayOp, Token, Volume};
+use tandem_protocol::{ArrayError, ArrayOp, HoleMap, Token, Volume};
 
 const OBJECT_BYTES: u64 = 4 << 20;
 const PARENTS_BYTE: u8 = 7;
@@ -130,7 +130,7 @@ fn a_login_on_a_full_pool_is_given_no_flatten() {
 }
 
 #[test]
-fn a_full_pool_fails_no_append_to_an_images_journal() {
+fn a_full_pool_fails_no_append_to_an_images_journal_and_holds_up_no_search_for_holes() {
     let ceph = Ceph::start().unwrap();
     let features = "--image-feature exclusive-lock,journaling";
     ceph.run(&format!("rbd create vm --size {DISK_BYTES}B {features}")).unwrap();
@@ -139,6 +139,10 @@ fn a_full_pool_fails_no_append_to_an_images_journal() {
     host.fence(own);
     fill_pool(&ceph, &mut host, own);
     assert_eq!(host.run(own, write(0, 1, 512)), Err(ArrayError::NoSpace));
+
+    // A search for holes would first wait for that write.
+    let holes = host.run(own, ArrayOp::Holes { offset: 0, len: DISK_BYTES }).unwrap();
+    assert_eq!(HoleMap::decode(0..DISK_BYTES, &holes).holes().count(), 0);
 
     // After a failed append, librbd would fail every later write of this client.
     ceph.set_full(false).unwrap();

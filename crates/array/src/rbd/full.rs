@@ -118,6 +118,24 @@ impl Writer {
         }
     }
 
+    /// Waits for a call that first flushes the image, unless a full pool holds back a write that it would wait for.
+    pub(super) async fn unless_held_back<T>(
+        &self,
+        call: impl Future<Output = Result<T, Fault>>,
+    ) -> Result<Option<T>, Fault> {
+        let until_held_back = async {
+            while !self.holds_back(|_| true)? {
+                sleep(ASK_EVERY).await;
+            }
+            Ok(None)
+        };
+        tokio::select! {
+            biased;
+            held_back = until_held_back => held_back,
+            result = call => result.map(Some),
+        }
+    }
+
     /// Fails if these bytes must not be read yet.
     pub(super) fn check_read(&self, bytes: Range<u64>) -> Result<(), Fault> {
         let overlaps = |it: &Range<u64>| it.start.max(bytes.start) < it.end.min(bytes.end);

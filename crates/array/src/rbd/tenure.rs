@@ -188,7 +188,9 @@ impl Tenure {
                 let data = self
                     .open
                     .on_own_thread(move |it| it.connection.image.allocated(offset..offset + len));
-                read = HoleMap::encode(offset..offset + len, data.await?).into();
+                let data = self.writer.unless_held_back(data).await?;
+                let all = || std::iter::once(offset..offset + len).collect();
+                read = HoleMap::encode(offset..offset + len, data.unwrap_or_else(all)).into();
             }
             ArrayOp::Write { offset, mut data, durable } => {
                 let (in_image, in_journal) = self.split(offset, data.len() as u64);
