@@ -246,6 +246,43 @@ fn fibre_channel_fences_outlast_a_restart_of_the_target() {
     assert!(is_broken(&new.run(token(2, 0), ArrayOp::Flush)));
 }
 
+/// The target has the command, and its request for the data is lost with the link.
+///
+/// Linux's FC target waits for that data for ever, and hangs when the port logs in again. So the story ends there.
+#[test]
+fn a_write_that_is_cut_before_its_data_holds_up_no_fence_and_never_lands() {
+    let site = Site::start(2, &[CARRIER]);
+    let ((mut host, valve, op), (holding, _)) = (owner_with_write_at_valve(&site), site.fabrics());
+    site.run(&format!("hold_frames 0 {holding}"));
+    valve.allow(usize::MAX);
+    site.fabric.wait_for("[ $(commands_in_kernel 1) != 0 ]").unwrap();
+    site.run(&format!("sleep 1; link_down 1 {holding}; deliver_frames 0 {holding}"));
+    site.run(&format!("cut_link 1 {holding}"));
+    assert!(is_broken(&host.wait(op)));
+    assert_eq!(site.first_byte(), 9);
+
+    lose_and_regain(&site, &mut host);
+    assert!(is_broken(&host.end_sessions(SessionsOf::ThisRun)), "that path is not clear");
+    site.run(&format!("link_up 1 {holding}"));
+    site.fabric.wait_for("grep -qs ft_prlo /proc/[0-9]*/stack").unwrap();
+    assert_eq!(site.first_byte(), 3);
+}
+
+/// With `emulate_tas`, Linux's FC target never frees a write that its initiator has given up, and no fence returns.
+#[test]
+#[ignore = "it waits for over two minutes: run `make fibre-channel`"]
+fn fibre_channel_fences_return_after_a_long_stall_if_the_target_sends_no_status_for_aborts() {
+    let site = Site::start(2, &[CARRIER]);
+    site.run("aborts_have_status=0 && restart_target");
+    drop(owner_with_stalled_write(&site));
+    // The kernel gives the write up after two minutes.
+    thread::sleep(Duration::from_secs(135));
+    let mut new = site.daemon(2);
+    fence_beside_stalled_write(&site, &mut new, token(2, 0));
+    put(&mut new, token(2, 1), 2);
+    assert_eq!(site.first_byte(), 2);
+}
+
 /// Linux's FC target may never answer a fence after this, so the story ends with the stall.
 #[test]
 #[ignore = "it boots another guest: run `make fibre-channel`"]

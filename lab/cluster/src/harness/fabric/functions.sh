@@ -79,6 +79,7 @@ on() {
 serve_lun() {
     mkdir -p /var/target/{pr,alua} /etc/target/pr $DEVICE
     echo udev_path=/dev/vda >$DEVICE/control && echo 1 >$DEVICE/enable
+    echo "${aborts_have_status:-1}" >$DEVICE/attrib/emulate_tas
     echo abcd0001 >$DEVICE/wwn/vpd_unit_serial
     echo 1 >$DEVICE/attrib/emulate_tpws && echo 1 >$DEVICE/attrib/unmap_zeroes_data
 }
