@@ -95,7 +95,7 @@ four migrations with real daemons (one with the source's link cut; the longest w
 
 ### What was changed
 
-1. A carrier refuses a path that has no `rport-` above it in sysfs. There is no switch, so the two load tests and the stories of held writes that ran on the kernel's iSCSI have gone. No test now recovers from a cut in mid-write.
+1. A carrier refuses a path that has no `rport-` above it in sysfs. There is no switch, so the two load tests and the stories of held writes that ran on the kernel's iSCSI have gone.
 2. A lock is named by its pair of ports, and a carrier lists one path for each pair.
 3. The manual now says when the list is read. Reading it all the time would let an editor that empties the file for a moment end every session.
 
@@ -106,10 +106,27 @@ It waits until no command is in the kernel, so no Fibre Channel command is ever 
 The iSCSI load test never checked that a write was in flight at a cut. The stories of stalled writes had been taken off that transport, and that is where the loss lay.
 The FCoE stories stall for only 3 s, and the kernel gives up a waiting fence at about 5.5 s (host status 0Bh). So it is not shown that every promise holds on FCoE.
 
-## Still open
+## The hangs
 
-On FCoE, three stories had no fence 90 s after a write's stall in the target had ended: the link flapped during the stall, the link stayed down, or the stall lasted about 170 s with no fault of the link.
-No fence returned beside the stalled write in any of them, and a stall of 10 s recovers. The cause was not found.
+On FCoE, some stories had no fence 90 s after a write's stall in the target had ended. Both causes are in Linux's FCoE target, `tcm_fc`, as of 6.1.197. Each row is one run, with the guest's kernel stacks.
+
+| story | result | where the target waits |
+| --- | --- | --- |
+| A stall of about 20 s, with the link down or flapping | The fence returns when the stall ends. | |
+| A stall of 145 s, with the link up or down | No fence returns afterwards. | `target_put_cmd_and_wait`, under PREEMPT AND ABORT. Every LOGICAL UNIT RESET queues behind it. |
+| The same two, with `emulate_tas` set to 0 | The first fence after the stall returns. | |
+| A cut between a write's command and its data | Fences return while the link is down. Once it is back, none does. | `target_wait_for_cmds`, under `ft_prlo` |
+
+**A write whose exchange has been aborted is never freed.** That happens when the initiator gives the write up after two minutes. `ft_queue_status` then returns early, without dropping the reference that it otherwise drops.
+A fence aborts another port's command by sending it a status, if `emulate_tas` is on, and waits for the last reference. With `emulate_tas` off it takes another way, which drops that reference. By the code, such a write still leaks if
+its stall ends before any fence has come. It then holds up no fence, but does hold up its port's next logout.
+
+**A write whose data never comes is never ended.** `ft_recv_seq` only notes that its exchange has failed. The port's logout waits for it with libfc's lock of that port held, and the port's next frames block the threads that receive
+all FCoE frames. On the rig the initiators share those threads, so both fabrics stop. No command of an initiator reaches that write, so only a restart of the target's machine helps.
+
+The wrong guess was that Tandem's fence could avoid these. It must wait for a stalled write, and PREEMPT AND ABORT and the reset wait in the same function.
+
+`a_write_that_is_cut_before_its_data_holds_up_no_fence_and_never_lands` and `fibre_channel_fences_return_after_a_long_stall…` in `crates/array/tests/kernel.rs` play the last two rows.
 
 On the kernel's iSCSI, before it was refused, the test of stalled writes hung in its first story, in the one run that was made. The stalled write had been let go, and LIO later dropped the taker's
 connection for not answering a ping. The cause was not found. The same story passes on FCoE.
@@ -117,4 +134,4 @@ connection for not answering a ping. The cause was not found. The same story pas
 ## Whether to release it
 
 It is in 0.6.0, as experimental. No stale write has landed on FCoE, and what is open is a fence that does not return, which stops a disk and loses nothing. `scsi://` must be asked for by name, so no other site is exposed to it.
-It should stay experimental until those hangs are understood and a real adapter has been tried.
+It should stay experimental until a real adapter has been tried.

@@ -296,21 +296,22 @@ fn writes_to_lio_wait_for_the_registry_if_their_window_has_changed() -> Verdict 
 fn a_clean_shutdown_waits_for_the_answers_to_its_writes_on_lio() -> Verdict {
     let mut layout = Layout::plain(3);
     layout.disks[0].put_on_a_lun();
-    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(0));
-    for seed in 0..20 {
-        let mut world = World::new(layout.clone(), seed);
-        world.grant_window(DISK, 64);
-        world.attach(OLD, DISK)?;
-        let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
-        for n in 0..100 + seed {
-            let first = n * 32 % 256;
-            world.ask(connection, Ask::Write(first..first + 8));
-            world.run_for(ms(3))?;
-        }
-        assert_eq!(recorded_windows(&world), [64]);
-        world.require(OLD, Command::Shutdown)?;
-        assert!(recorded_windows(&world).is_empty(), "seed {seed}");
-    }
+    layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
+    let mut world = World::new(layout, 17);
+    world.grant_window(DISK, 64);
+    world.attach(OLD, DISK)?;
+    world.write(OLD, DISK, 0..8)?;
+    world.run_for(secs(1))?;
+    world.inject(Fault::ArrayStalls(OLD));
+    world.command(OLD, Command::Drain(DISK));
+    world.run_for(ms(200))?;
+    world.command(OLD, Command::Shutdown);
+    // The shutdown has stopped waiting for its last stamp by then.
+    world.run_for(ms(1500))?;
+    assert_eq!(recorded_windows(&world), [64]);
+    world.lift(Fault::ArrayStalls(OLD));
+    world.run_for(secs(3))?;
+    assert!(recorded_windows(&world).is_empty());
     Ok(())
 }
 
