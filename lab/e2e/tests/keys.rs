@@ -724,12 +724,15 @@ fn the_backups_key_ends_with_any_host_and_backups_go_on_with_their_hosts_key() -
     cluster.run(&["certs", "revoke", "h3"])?;
     assert!(is_admitted(&second)?, "a repeat has replaced the key again");
 
+    let checkpoint =
+        ["disk", "checkpoint", "vm", "--job", "own", "--config", &config.to_string_lossy()];
+    assert!(cluster.refusal(&checkpoint)?.contains("copy it again"));
     // A daemon keeps its own folder's list current.
     fs::copy(RevocationList::path(&first.config.certs), RevocationList::path(&certs))?;
     let [config, folder] = [&config, &folder].map(|it| it.to_string_lossy());
     cluster.wait_for_disk("vm", "a mirror", |it| it.holders.len() > 1)?;
     cluster.run(&["backup", "vm", "--to", &folder, "--config", &config])?;
-    cluster.run(&["disk", "checkpoint", "vm", "--job", "own", "--config", &config])?;
+    cluster.run(&checkpoint)?;
 
     cluster.run(&["certs", "revoke", "h2"])?;
     assert!(!is_admitted(&second)?);

@@ -184,8 +184,15 @@ impl BackupClient {
                 Err(error) => _ = first_failure.get_or_insert(error.at(client.host)),
             }
         }
-        Err(first_failure
-            .unwrap_or_else(|| Error::Silent("the config lists no host to ask".into())))
+        // A host hangs up on a key that it refuses, and so does one that is overloaded or stopping.
+        let uses_backups_key =
+            self.hosts.iter().flat_map(|it| &it.credentials).any(|it| it.role() == Role::Backup);
+        Err(match first_failure {
+            Some(Error::Silent(why)) if uses_backups_key => Error::Silent(format!(
+                "{why}. If backup.key has been replaced since it was copied here, copy it again. Otherwise"
+            )),
+            failure => failure.unwrap_or(Error::Silent("the config lists no host to ask".into())),
+        })
     }
 }
 
