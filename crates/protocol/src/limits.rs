@@ -344,7 +344,8 @@ impl Fullness {
     pub const NEARLY_SLOW: Self = Self(700);
     /// From here disks over their fair share are slowed.
     pub const SLOW: Self = Self(800);
-    /// From here a holder takes no copies of records that have enough, as in an evacuation or after a migration.
+    /// From here a holder takes no copies of records that have enough, as after a migration, or in an
+    /// evacuation unless it is [`CROWDED`].
     pub const MOVE: Self = Self(840);
     /// From here owners log no new write.
     pub const STOP: Self = Self(900);
@@ -358,6 +359,9 @@ impl Fullness {
 /// By here the disks over their fair share are down to their own drain rate, and from here every
 /// disk's allowance shrinks.
 pub const ROOM_ENDS: Fullness = Fullness(850);
+/// Guests that have filled the flash this far would take all that destage frees, and their fair shares
+/// are shrinking already. So here an evacuation goes on, and they are slowed for it.
+pub const CROWDED: std::ops::Range<Fullness> = ROOM_ENDS..Fullness(875);
 /// A full mirror is replaced only by a host that is emptier than this. Otherwise, in a fleet that is
 /// full all over, every disk would chase the last free space and swamp the registry with changes.
 pub const WORTH_REPLACING: Fullness = Fullness(800);
@@ -366,6 +370,7 @@ const _: () = {
     let [short, slow, stop] = [Fullness::SHORT.0, Fullness::SLOW.0, Fullness::STOP.0];
     let [repair, full] = [Fullness::REPAIR.0, Fullness::FULL.0];
     assert!(short < slow && slow < stop && repair < full);
+    assert!(CROWDED.end.0 < stop, "an evacuation must not end write-back");
     assert!(stop < Fullness::REFUSE.0 && Fullness::REFUSE.0 < repair);
     assert!(slow < Fullness::MOVE.0, "heavy disks must be slowed to make room for an evacuation");
     assert!(Fullness::MOVE.0 < ROOM_ENDS.0, "an evacuation must take no disk's fair share");

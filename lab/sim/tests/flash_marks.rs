@@ -73,6 +73,19 @@ fn an_evacuation_waits_for_room_and_leaves_guests_in_write_back() -> Verdict {
 }
 
 #[test]
+fn an_evacuation_goes_on_where_guests_would_take_all_the_room() -> Verdict {
+    let mut world = in_debt(MIRROR, 12, 32)?;
+    world.set_evacuating(MIRROR, true);
+    world.run_for(secs(10))?;
+    while percent_full(&mut world, SMALL)? < 86 {
+        world.write(OWNER, DISKS[0], 0..64)?;
+    }
+    let peak = peak_within(&mut world, secs(5))?;
+    assert!((87..=88).contains(&peak), "{peak}");
+    check_recovery(&mut world)
+}
+
+#[test]
 fn repair_goes_on_where_an_evacuation_has_stopped_and_leaves_room_for_a_takeover() -> Verdict {
     let mut world = in_debt(MIRROR, 12, 32)?;
     world.set_evacuating(MIRROR, true);

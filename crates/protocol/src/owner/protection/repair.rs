@@ -296,9 +296,10 @@ impl Protection {
         let able: Vec<_> = (self.holder_hosts(claim).into_iter())
             .filter(adds_a_copy)
             .filter_map(|host| Some((claim.node().standing_of(host)?.1.fullness, host)))
+            .filter(|(fullness, _)| purpose.has_room_at(*fullness))
             .collect();
         let Some((emptiest, _)) = able.iter().min() else { return Vec::new() };
-        let limit = too_full_beside(*emptiest).min(purpose.mark());
+        let limit = too_full_beside(*emptiest);
         able.into_iter().filter(|(fullness, _)| *fullness < limit).map(|(_, host)| host).collect()
     }
 }
