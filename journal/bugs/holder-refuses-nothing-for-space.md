@@ -20,4 +20,5 @@ A takeover's tail comes by `Put`, which is not looked at.
 
 ## Test
 
-The first three stories in `lab/sim/tests/flash_marks.rs`. Without the fix, their small host reaches 100%, 99% and 100%.
+The stories in `lab/sim/tests/flash_marks.rs`. Without the fix, their small host reaches 99% or 100%.
+On real processes, an evacuation and a repair were also run with an owner or with holders of 0.6.0. The owner was then killed, and the disk read back.

@@ -47,7 +47,8 @@ fn rolling_maintenance_with_stale_owners_leaves_nothing_underprotected() {
 #[test]
 #[ignore = "takes a quarter of an hour; `make release-storm` runs it"]
 fn rolling_maintenance_goes_round_a_fleet_whose_hosts_have_all_their_partners() {
-    assert_eq!(misses("--storm maintenance --hosts 48"), [""; 0]);
+    let (misses, fullest) = play("--storm maintenance --hosts 48", "fullest host, %");
+    assert!(misses.is_empty() && fullest.is_some_and(|it| it <= 90.0), "{misses:?} {fullest:?}");
 }
 
 /// At the default scale, openings and partly filled segments cost enough to fill the flash by themselves.
