@@ -5,9 +5,11 @@
 //! been given: more than keep a disk busy would only queue there, ahead of other disks' writes.
 //! Reads have no window, because misses would fill it and keep hits out.
 //!
-//! Each [`Class`] of request is counted apart, so that none can use up another's room.
+//! Each [`Class`] of request is counted apart, so that none can use up another's room. Room is kept for
+//! the request that has waited longest, so that smaller ones cannot overtake it for ever.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tandem_protocol::{SMALL_REQUEST_BYTES, Time};
@@ -93,11 +95,34 @@ impl Tally {
     }
 }
 
+/// The sizes of the requests that wait for some room, by their places in the order of asking.
+#[derive(Debug, Default)]
+struct Queue(RefCell<BTreeMap<u64, u64>>);
+
+impl Queue {
+    /// The room that is kept for the oldest, unless that has this `place`.
+    fn kept_bytes(&self, place: Option<u64>) -> u64 {
+        let queue = self.0.borrow();
+        queue.first_key_value().filter(|it| Some(*it.0) != place).map_or(0, |it| *it.1)
+    }
+
+    fn set(&self, place: u64, bytes: Option<u64>) {
+        let mut queue = self.0.borrow_mut();
+        match bytes {
+            Some(bytes) => queue.insert(place, bytes),
+            None => queue.remove(&place),
+        };
+    }
+}
+
 /// What all the disks of one shard share.
 #[derive(Clone, Debug)]
 pub struct HostBudget {
     limit_bytes: u64,
     held: Rc<Tally>,
+    /// The requests for which only the host lacks room.
+    queue: Rc<Queue>,
+    last_place: Rc<Cell<u64>>,
     /// When the present look at the guests began.
     now: Rc<Cell<Time>>,
 }
@@ -108,6 +133,8 @@ impl HostBudget {
         Self {
             limit_bytes: HOST_LIMIT_BYTES / shards as u64,
             held: Rc::default(),
+            queue: Rc::default(),
+            last_place: Rc::default(),
             now: Rc::default(),
         }
     }
@@ -117,10 +144,11 @@ impl HostBudget {
     }
 
     pub fn open_disk(&self) -> DiskBudget {
-        let (held, window, orphan_writes, connections) = Default::default();
+        let (held, queues, window, orphan_writes, connections) = Default::default();
         DiskBudget(Rc::new(DiskAccount {
             host: self.clone(),
             held,
+            queues,
             window,
             orphan_writes,
             connections,
@@ -133,6 +161,7 @@ impl HostBudget {
 struct DiskAccount {
     host: HostBudget,
     held: Tally,
+    queues: [Queue; Class::ALL.len()],
     window: Tally,
     /// Unanswered writes whose connection has gone.
     orphan_writes: Cell<u64>,
@@ -141,12 +170,13 @@ struct DiskAccount {
 }
 
 impl DiskAccount {
-    fn has_room_for(&self, class: Class, bytes: u64) -> bool {
-        let wanted_bytes = self.held.get(class) + bytes;
+    /// Some of the disk's room and of the host's is `kept` for others.
+    fn has_room_for(&self, class: Class, bytes: u64, kept: [u64; 2]) -> bool {
+        let wanted_bytes = self.held.get(class) + kept[0] + bytes;
         let reserved = wanted_bytes == bytes || wanted_bytes <= DISK_RESERVE_BYTES;
         reserved
             || (wanted_bytes <= class.disk_limit_bytes()
-                && self.host.held.total() + bytes <= self.host.limit_bytes)
+                && self.host.held.total() + kept[1] + bytes <= self.host.limit_bytes)
     }
 }
 
@@ -156,11 +186,12 @@ pub struct DiskBudget(Rc<DiskAccount>);
 
 impl DiskBudget {
     pub fn open_connection(&self) -> Budget {
-        let (held, writes, closed, are_reads_paused) = Default::default();
+        let (held, places, writes, closed, are_reads_paused) = Default::default();
         self.0.connections.update(|count| count + 1);
         Budget(Rc::new(Account {
             disk: Rc::clone(&self.0),
             held,
+            places,
             writes,
             closed,
             are_reads_paused,
@@ -172,6 +203,8 @@ impl DiskBudget {
 struct Account {
     disk: Rc<DiskAccount>,
     held: Tally,
+    /// That of its next request of each class, if that waits for its disk's or the host's room.
+    places: [Cell<Option<u64>>; Class::ALL.len()],
     writes: Cell<u64>,
     closed: Cell<bool>,
     are_reads_paused: Cell<bool>,
@@ -180,6 +213,31 @@ struct Account {
 impl Account {
     fn tallies(&self) -> [&Tally; 3] {
         [&self.held, &self.disk.held, &self.disk.host.held]
+    }
+
+    /// Whether a request fits beside those that have waited longest. If not, it keeps its place among them.
+    fn take_turn(&self, class: Class, bytes: u64) -> bool {
+        let (disk, host, place) = (&self.disk, &self.disk.host, &self.places[class as usize]);
+        let queue = &disk.queues[class as usize];
+        let kept = [queue.kept_bytes(place.get()), host.queue.kept_bytes(place.get())];
+        if disk.has_room_for(class, bytes, kept) {
+            self.leave_queues(class);
+            return true;
+        }
+        let number = place.get().unwrap_or_else(|| host.last_place.get() + 1);
+        host.last_place.update(|last| last.max(number));
+        place.set(Some(number));
+        queue.set(number, Some(bytes));
+        let fits_disk = disk.held.get(class) + kept[0] + bytes <= class.disk_limit_bytes();
+        host.queue.set(number, fits_disk.then_some(bytes));
+        false
+    }
+
+    fn leave_queues(&self, class: Class) {
+        if let Some(place) = self.places[class as usize].take() {
+            self.disk.queues[class as usize].set(place, None);
+            self.disk.host.queue.set(place, None);
+        }
     }
 }
 
@@ -192,9 +250,12 @@ impl Budget {
     /// counts as at least a small one, so that bytes bound the number of requests too.
     pub fn admit(&self, class: Class, data_bytes: u64) -> Option<Permit> {
         let (account, bytes) = (&self.0, data_bytes.max(SMALL_REQUEST_BYTES));
-        if account.held.get(class) + bytes > class.connection_limit_bytes()
-            || !account.disk.has_room_for(class, bytes)
-        {
+        let has_room = || match class {
+            // One connection's limit is its disk's reserve, so a disk's only writer never waits here.
+            Class::SmallWrite => account.disk.has_room_for(class, bytes, [0; 2]),
+            _ => account.take_turn(class, bytes),
+        };
+        if account.held.get(class) + bytes > class.connection_limit_bytes() || !has_room() {
             return None;
         }
         account.writes.update(|count| count + u64::from(class.writes()));
@@ -236,6 +297,7 @@ impl Budget {
 impl Drop for Budget {
     fn drop(&mut self) {
         self.0.closed.set(true);
+        Class::ALL.into_iter().for_each(|class| self.0.leave_queues(class));
         self.0.disk.connections.update(|count| count - 1);
         self.0.disk.orphan_writes.update(|count| count + self.0.writes.get());
     }
@@ -307,6 +369,7 @@ impl Drop for Permit {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::VecDeque;
     use std::time::Duration;
 
     use tandem_protocol::MAX_REQUEST_BYTES;
@@ -340,6 +403,44 @@ mod tests {
         assert!(budget.admit(Class::LargeWrite, MAX_REQUEST_BYTES).is_some());
         let small: Vec<_> = std::iter::from_fn(|| budget.admit(Class::SmallRead, 4096)).collect();
         assert_eq!(small.len() as u64, DISK_RESERVE_BYTES / SMALL_REQUEST_BYTES);
+    }
+
+    /// Tools on three disks replace each answered read at once, and ask before the guest does.
+    #[test]
+    fn smaller_reads_do_not_overtake_a_large_one_for_ever() {
+        const READ_BYTES: u64 = 256 << 10;
+        for (busy_disks, bytes) in [(1, MAX_REQUEST_BYTES), (3, 1 << 20), (50, 1 << 20)] {
+            let host = HostBudget::share(1);
+            let disks = Vec::from_iter((0..busy_disks).map(|_| host.open_disk()));
+            let tools = disks.iter().flat_map(|it| [(); 4].map(|()| it.open_connection()));
+            let (tools, guest) = (Vec::from_iter(tools), disks[0].open_connection());
+            let mut reads = VecDeque::new();
+            let mut answer_one = || {
+                reads.pop_front();
+                let ask = || {
+                    Vec::from_iter(
+                        tools.iter().filter_map(|it| it.admit(Class::LargeRead, READ_BYTES)),
+                    )
+                };
+                reads.extend(std::iter::repeat_with(ask).take_while(|it| !it.is_empty()).flatten());
+                reads.len()
+            };
+            let ahead = answer_one();
+            assert!(guest.admit(Class::LargeRead, bytes).is_none());
+            let is_admitted =
+                |_| answer_one() > 0 && guest.admit(Class::LargeRead, bytes).is_some();
+            assert!((0..4 * ahead).any(is_admitted), "beside {busy_disks} disks");
+        }
+    }
+
+    #[test]
+    fn no_room_is_kept_for_a_connection_that_has_gone() {
+        let (host, class) = (HostBudget::share(1), Class::LargeRead);
+        let disk = host.open_disk();
+        let mut permits = hoard(&disk);
+        assert!(disk.open_connection().admit(class, MAX_REQUEST_BYTES).is_none());
+        permits.pop();
+        assert!(disk.open_connection().admit(class, 1 << 20).is_some());
     }
 
     #[test]
