@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tandem_log::{DiskId, HostId};
+use tandem_protocol::MOST_DISKS_ON_HOST;
 
 /// A disk that arrives counts as this many that are settled: it brings a takeover, a repair and an
 /// empty cache. So even an idle host gets only its share of a dead host's disks.
@@ -42,7 +43,7 @@ pub struct Candidate {
 ///
 /// The largest disks choose first. Each takes the host with the least load, among those with room for
 /// it if there are any. A host that lacks the disk's log counts as busier by one more such arrival.
-/// One that holds the disk back comes last.
+/// One that would have too many disks comes after those, and one that holds the disk back comes last.
 pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, HostId> {
     let settled = candidates.iter().flat_map(|host| host.log_bytes.iter().copied());
     let logs: Vec<_> = settled.chain(orphans.iter().map(|disk| disk.log_bytes)).collect();
@@ -53,6 +54,7 @@ pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, H
         host: it.host,
         load: it.log_bytes.iter().copied().map(load).sum(),
         room_bytes: it.room_bytes,
+        disks: it.log_bytes.len(),
     };
     let mut targets: Vec<_> = candidates.iter().map(start).collect();
 
@@ -69,6 +71,7 @@ pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, H
             (
                 disk.bound_for != Some(it.host),
                 would_wait,
+                it.disks + disk.count > MOST_DISKS_ON_HOST,
                 is_full,
                 it.load + arrival * lacked,
                 it.host,
@@ -78,6 +81,7 @@ pub fn place(orphans: &[Orphan], candidates: &[Candidate]) -> BTreeMap<DiskId, H
             .iter_mut()
             .min_by(|a, b| rank(a).partial_cmp(&rank(b)).expect("loads are numbers"))?;
         best.load += arrival;
+        best.disks += disk.count;
         best.room_bytes = best.room_bytes.saturating_sub(lacks_bytes(best.host));
         Some((disk.disk, best.host))
     };
@@ -89,6 +93,7 @@ struct Target {
     host: HostId,
     load: f64,
     room_bytes: u64,
+    disks: usize,
 }
 
 #[cfg(test)]
@@ -158,6 +163,15 @@ mod tests {
         assert_eq!(counts(&orphans, &hosts), [0, 1, 3]);
         assert_eq!(counts(&orphans, &hosts[..1]), [4]);
         assert!(place(&orphans, &[]).is_empty());
+    }
+
+    #[test]
+    fn a_host_gets_more_disks_than_it_may_have_only_if_no_other_can_take_them() {
+        let orphans: Vec<_> = (0..5).map(|disk| orphan(disk, GB, 0)).collect();
+        let mut hosts = hosts(&[MOST_DISKS_ON_HOST - 2, 1000]);
+        hosts[0].log_bytes.fill(0);
+        assert_eq!(counts(&orphans, &hosts), [2, 3]);
+        assert_eq!(counts(&orphans, &hosts[..1]), [5]);
     }
 
     #[test]

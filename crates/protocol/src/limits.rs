@@ -128,6 +128,12 @@ const _: () = {
     assert!(ms(DRAFT_KEPT_FOR) >= 2 * ms(DRAFT_TRUSTED_FOR), "a numbering takes time to arrive");
 };
 
+// The size of a host.
+
+/// A host that has this many disks attached or on their way takes another only by force. systemd can keep
+/// no more disks' sockets through a restart.
+pub const MOST_DISKS_ON_HOST: usize = 1100;
+
 // The sizes of requests and messages.
 
 /// The most data in one of a guest's reads or writes.

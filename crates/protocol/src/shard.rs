@@ -9,7 +9,7 @@
 //! [`Action::WakeShards`](crate::Action::WakeShards).
 
 use std::cell::Cell;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use tandem_log::DiskId;
@@ -38,6 +38,8 @@ pub(crate) struct Common {
     insertions: AtomicU64,
     /// The registry has left the host's last swap unanswered, so no log can be freed.
     pub is_registry_stuck: AtomicBool,
+    /// How many disks are attached to the host, or on their way there.
+    pub taken_places: AtomicUsize,
     pub flash: Locked<FlashStatus>,
     pub chores: Locked<Chores>,
     pub ledger: Locked<LedgerState>,
@@ -72,6 +74,7 @@ impl Shard {
             drives: Box::new(std::array::from_fn(|_| SharedDrive::new(count))),
             insertions: AtomicU64::new(1),
             is_registry_stuck: AtomicBool::new(false),
+            taken_places: AtomicUsize::new(0),
             flash: Locked::new(FlashStatus::new(count)),
             chores: Locked::default(),
             ledger: Locked::default(),

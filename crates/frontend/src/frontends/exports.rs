@@ -109,7 +109,7 @@ impl Frontends {
             this.end_superseded(dir);
             let listening =
                 this.open(dir, export).and_then(|()| this.listen(dir, export.disk, Scope::Fixed));
-            dir.store.discard_inherited(export.disk);
+            this.update_store(dir, export.disk);
             this.update_clients(export);
             if noted.is_ok() {
                 this.note_recorded(export.disk);
@@ -181,8 +181,31 @@ impl Frontends {
         {
             tracing::warn!(disk = last.name, %error, "a stale guest may wait for ever");
         }
-        dir.store.discard_inherited(disk);
+        self.update_store(dir, disk);
         self.close_expired(dir, Instant::now());
+    }
+
+    /// Has systemd keep a disk's sockets while it is attached here. The room there is limited, and the guest of
+    /// an ended attachment can just as well get its errors at a later try.
+    fn update_store(&self, dir: &mut Directory, disk: DiskId) {
+        dir.store.discard_inherited(disk);
+        let Some(offer) = self.offers.get(&disk) else { return };
+        for &key in &offer.listeners {
+            let Role::Listener(Listener { socket, scope, protocol, .. }) = &self.endpoints[key]
+            else {
+                unreachable!("an offer lists a client as a listener");
+            };
+            let generation = match *scope {
+                Scope::Fixed => offer.export.generation,
+                Scope::Attachment(generation) => generation,
+            };
+            let label = label(disk, *scope, *protocol);
+            if offer.ended.contains_key(&generation) {
+                dir.store.forget(&label);
+            } else {
+                dir.store.keep(&label, &**socket);
+            }
+        }
     }
 
     /// Closes the addresses of attachments that ended long before `now` and have no client. It runs
@@ -308,13 +331,11 @@ impl Frontends {
                 Some(key) => self.close_listener(dir, key),
                 None => {}
             }
-            let label = label(disk, scope, protocol);
-            let socket = dir.listen(disk, &path, &label)?;
+            let socket = dir.listen(disk, &path, &label(disk, scope, protocol))?;
             socket.set_nonblocking(true)?;
             let mut socket = Closer::default().guard(UnixListener::from_std(socket));
             let key = self.endpoints.vacant_key();
             self.registry.register(&mut *socket, self.token(key), Interest::READABLE)?;
-            dir.store.keep(&label, &*socket);
             self.offer(disk).listeners.push(key);
             self.insert(Role::Listener(Listener { socket, path, disk, scope, protocol }));
         }

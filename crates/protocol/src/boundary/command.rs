@@ -326,6 +326,11 @@ pub enum Refusal {
         "this host's ledger is full, or its partners' are, so `tandem recover` might not find the disk: choose another host, or move disks away from this one"
     )]
     LedgerFull,
+    /// The host has [as many disks as it may](crate::MOST_DISKS_ON_HOST).
+    #[error(
+        "this host has {0} disks, and takes no more: choose another host, or move disks away from this one"
+    )]
+    TooManyDisks(usize),
     /// The disk is new, and a recovery of the registry could not learn of it from any host.
     #[error(
         "neither this host nor any that it can reach can record the disk on its flash, so `tandem recover` would not know of this command: mend this host's flash or its network, or choose another host"

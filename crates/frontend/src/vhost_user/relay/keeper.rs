@@ -102,7 +102,7 @@ fn receive_safes(keeper: &Weak<Keeper>, relay: &OwnedFd) {
         let received = message::receive_once(relay, &mut [0], &mut safes);
         let has_ended = received.is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof);
         let Some(keeper) = keeper.upgrade().filter(|_| !has_ended) else { return };
-        let store = *keeper.store.lock();
+        let store = keeper.store.lock().clone();
         safes.into_iter().for_each(|safe| keeper.watch(store.keep(safe)));
     }
 }
