@@ -31,7 +31,7 @@ use crate::flash::{Drives, FlashError, FlashKeeper, MakeDevice, Opener};
 use crate::guests::Guests;
 use crate::handle::{Handle, Inbox, RegistryCall};
 use crate::links::Links;
-use crate::pacing::{Linger, Poller, scheduler};
+use crate::pacing::{Linger, Poller, quota, scheduler};
 use crate::peers::{self, Addresses, Endpoint, Local};
 use crate::pipe::pipe;
 use crate::{FlashSettings, PasswordKey, Settings};
@@ -192,6 +192,13 @@ impl Runtime {
         let drives = flash.start(self.config.drives.len())?;
         let Self { settings, config, inboxes, carrier_inboxes, handle, .. } = self;
         let (count, credentials) = (inboxes.len(), settings.credentials.clone());
+        if settings.polling == crate::Polling::Adaptive {
+            // The threads that do not poll need some time too. With cores of its own, the daemon has no more.
+            let own = settings.shard_cores.iter().chain(&settings.link_cores).flatten().count();
+            let shared =
+                rustix::thread::sched_getaffinity(None).map_or(1, |it| it.count() as usize);
+            quota::watch((count + carrier_inboxes.len() + 1).min(own + shared))?;
+        }
 
         let source = Some(settings.listen.ip()).filter(|ip| !ip.is_unspecified());
         let (outdated, mut outdated_logins) = tokio::sync::mpsc::unbounded_channel();

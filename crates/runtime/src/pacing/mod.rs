@@ -2,6 +2,7 @@
 
 mod polling;
 mod precedence;
+pub mod quota;
 pub mod scheduler;
 mod strain;
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use tandem_protocol::Time;
 
-use super::scheduler;
+use super::{quota, scheduler};
 use crate::{Polling, clock};
 
 /// Offering the core takes longer than the rest of an empty turn, so it is done only this often.
@@ -102,7 +102,9 @@ impl Poller {
         match self.mode {
             Polling::Always => true,
             Polling::Never => false,
-            Polling::Adaptive => now >= self.retreat_until && now < self.poll_until,
+            Polling::Adaptive => {
+                now >= self.retreat_until && now < self.poll_until && quota::allows_polling()
+            }
         }
     }
 
