@@ -146,6 +146,10 @@ impl Shard {
         self.common.insertions.fetch_add(1, Relaxed)
     }
 
+    pub(crate) fn insertions(&self) -> u64 {
+        self.common.insertions.load(Relaxed)
+    }
+
     pub(crate) fn wake_others(&self) {
         self.must_wake_others.set(self.count() > 1);
     }

@@ -1,7 +1,8 @@
 //! The order in which clean segments are reused.
 //!
 //! New clean data is on probation, and is protected only if it is read before its turn comes.
-//! Data from sequential reads has a small queue of its own, so that a scan mostly evicts itself.
+//! Data from sequential reads has a small queue of its own, so that a scan mostly evicts itself,
+//! unless it comes back.
 
 use std::collections::BTreeMap;
 
@@ -66,6 +67,11 @@ impl Cache {
 impl Store {
     pub(super) fn cache(&self, drive: DriveIndex) -> &Cache {
         &self.spaces[usize::from(drive.0)].cache
+    }
+
+    /// Rises each time that half of the flash has entered the cache.
+    pub fn cache_period(&self) -> u64 {
+        self.shard.insertions() * 2 / self.view.segments.max(1)
     }
 
     /// Lets a segment be reused. Until it is, it can still be read.

@@ -6,6 +6,7 @@ mod fill_numbers;
 mod gather;
 mod lease;
 mod misses;
+mod past_scans;
 mod read;
 mod saved_cache;
 

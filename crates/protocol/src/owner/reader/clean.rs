@@ -14,6 +14,7 @@ use tandem_log::{Epoch, Sector, Seq, Span};
 
 use super::Reader;
 use super::fill_numbers::FillNumbers;
+use super::past_scans::PastScans;
 use super::saved_cache::Restore;
 use crate::Urgency;
 use crate::fullness::Fullness;
@@ -37,13 +38,14 @@ pub struct Clean {
     numbers: RefCell<FillNumbers>,
     pub(super) restore: Restore,
     run: Cell<(Sector, Sector)>,
+    past_scans: RefCell<PastScans>,
 }
 
 impl Clean {
     pub fn new(lineage: Epoch) -> Self {
-        let (restore, run) = Default::default();
+        let (restore, run, past_scans) = Default::default();
         let numbers = FillNumbers::starting_at(Seq::FIRST_FILL).into();
-        Self { lineage: lineage.into(), numbers, restore, run }
+        Self { lineage: lineage.into(), numbers, restore, run, past_scans }
     }
 
     /// No fill of this lineage has a position from here on.
@@ -66,6 +68,15 @@ impl Clean {
         let start = if read.start == end { start } else { read.start };
         self.run.set((start, read.end));
         if read.end - start > SCAN_SECTORS { Stream::Scan } else { Stream::Fill }
+    }
+
+    /// The same for a read that may miss, which is no longer a scan's if a scan has lately fetched it.
+    pub fn stream_for_miss(&self, claim: &Claim, read: &Range<Sector>) -> Stream {
+        let period = || claim.node().holder.store().cache_period();
+        match self.stream_for(read) {
+            Stream::Scan if self.past_scans.borrow_mut().repeats(read, period()) => Stream::Fill,
+            stream => stream,
+        }
     }
 }
 

@@ -122,7 +122,8 @@ impl Reader {
         owner: &Rc<Owner>,
         range: Range<Sector>,
     ) -> Result<ReadData, GuestError> {
-        let (stream, urgency) = (self.clean.stream_for(&range), read_urgency(&range));
+        let (stream, urgency) =
+            (self.clean.stream_for_miss(&owner.claim, &range), read_urgency(&range));
         let began = owner.node().now();
         owner.log.index_knows(&owner.claim, &range).await;
         self.await_restore(&owner.claim, &range).await;
