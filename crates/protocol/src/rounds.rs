@@ -38,6 +38,7 @@ pub async fn make_rounds(node: Rc<Node>) {
             }
             yield_now().await;
         }
+        totals.index_bytes += node.charged_index_bytes();
         node.totals.set({
             let mut all = node.shard.common().totals.lock();
             all[node.shard.index()] = totals;
@@ -45,7 +46,7 @@ pub async fn make_rounds(node: Rc<Node>) {
         });
         node.disks.borrow().values().for_each(|it| it.drafts.borrow_mut().expire(node.now()));
         node.recheck_segment_pool();
-        node.share.set_need(need);
+        node.shares.set_need(need);
         let held = node.holder.store().held_bytes();
         let Totals { earned_bytes, written_bytes, .. } = node.totals.get();
         node.fill_rate.borrow_mut().sample(node.now(), held, earned_bytes, written_bytes);

@@ -1,4 +1,4 @@
-//! This host's share of the array, and each disk's share of that.
+//! This host's share of an array, and each disk's share of that.
 //!
 //! Hosts share the array without a coordinator. Each has a window of requests in flight, and
 //! adjusts it from the latency that it sees (see [`controller`]), to keep between one and eight of
@@ -8,6 +8,7 @@
 //! One volume may be far slower than the others, or hang. So a disk pays for the time for which it
 //! keeps a permit beyond what is usual, and loses the permit once its work is overdue.
 
+mod arrays;
 mod controller;
 mod misses;
 mod spare_reads;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use futures_channel::oneshot;
 
+pub use self::arrays::ArrayShares;
 use self::controller::{Aim, Controller, Demand};
 pub use self::misses::{MissDemand, MissShare};
 use self::spare_reads::SpareReads;

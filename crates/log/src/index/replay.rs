@@ -216,6 +216,11 @@ impl Replay {
         (region.bytes() > 0).then(|| std::mem::take(region))
     }
 
+    /// The memory of the regions that have not been taken.
+    pub fn bytes(&self) -> u64 {
+        self.regions.iter().map(Region::bytes).sum()
+    }
+
     #[cfg(test)]
     pub(super) async fn finish(mut self, mut pause: impl AsyncFnMut()) -> Index {
         let mut index = Index::default();

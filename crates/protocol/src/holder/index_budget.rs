@@ -1,5 +1,8 @@
 //! How much memory the indexes may use.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use crate::node::Node;
 
 /// An index takes up to 12 bytes for each 4 KiB, and writers are slowed before the budget is used up.
@@ -14,7 +17,37 @@ fn default_budget(flash_bytes: u64, memory_bytes: u64) -> u64 {
     (flash_bytes / FLASH_BYTES_PER_INDEX_BYTE).min(affordable).max(LEAST_BYTES)
 }
 
+/// Counts an index that no claim has, for as long as this lives.
+pub struct IndexCharge {
+    total: Rc<Cell<u64>>,
+    bytes: u64,
+}
+
+impl IndexCharge {
+    pub fn set(&mut self, bytes: u64) {
+        self.total.update(|total| total - self.bytes + bytes);
+        self.bytes = bytes;
+    }
+}
+
+impl Drop for IndexCharge {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
 impl Node {
+    pub fn charge_for_index(&self, bytes: u64) -> IndexCharge {
+        let mut charge = IndexCharge { total: self.holder.charged_index_bytes.clone(), bytes: 0 };
+        charge.set(bytes);
+        charge
+    }
+
+    /// The memory of this shard's indexes that are being built, sent or freed.
+    pub fn charged_index_bytes(&self) -> u64 {
+        self.holder.charged_index_bytes.get()
+    }
+
     /// A failed drive counts until it is removed, since the index does not shrink when one fails.
     pub fn index_budget_bytes(&self) -> u64 {
         let flash_bytes = self.drive_view().member_segments * self.geometry.segment_bytes;

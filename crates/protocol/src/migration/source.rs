@@ -34,12 +34,14 @@ impl HandedOver {
     /// Takes the index of a claim that has ended.
     fn keep(&self, owner: &Owner) {
         let (node, index) = (owner.node().clone(), owner.log.take_index());
+        let charge = node.charge_for_index(index.memory_bytes());
         let last = Rc::new(LastIndex { epoch: owner.epoch(), index, asked: node.now().into() });
         self.0.replace(Rc::downgrade(&last));
         owner.node().spawn(Urgency::Background, async move {
             while node.now() < last.asked.get() + FOLLOWER_TIMEOUT {
                 node.clock.sleep_until(last.asked.get() + FOLLOWER_TIMEOUT).await;
             }
+            drop(charge);
             Rc::into_inner(last).into_iter().for_each(|last| discard_index(&node, last.index));
         });
     }

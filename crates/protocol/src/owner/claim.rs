@@ -10,6 +10,7 @@ use tandem_log::{Epoch, Seq, Span};
 use super::Backoff;
 use crate::disk::Disk;
 use crate::node::Node;
+use crate::share::ArrayShare;
 use crate::task::{Scope, Signal, yield_now};
 use crate::{Entry, Refusal, Urgency};
 
@@ -30,6 +31,7 @@ pub struct Claim {
     node: Rc<Node>,
     disk: Rc<Disk>,
     epoch: Epoch,
+    share: ArrayShare,
     /// The latest entry that has this claim.
     entry: RefCell<Rc<Entry>>,
     /// It never goes back.
@@ -48,6 +50,7 @@ impl Claim {
             node: disk.node.clone(),
             disk: disk.clone(),
             epoch,
+            share: disk.node.shares.of(&entry.spec.volume),
             entry: entry.into(),
             phase: Phase::Opening.into(),
             holds_writes: Cell::default(),
@@ -59,6 +62,11 @@ impl Claim {
 
     pub fn node(&self) -> &Rc<Node> {
         &self.node
+    }
+
+    /// This shard's share of the disk's array.
+    pub fn share(&self) -> &ArrayShare {
+        &self.share
     }
 
     pub fn disk(&self) -> &Rc<Disk> {

@@ -219,10 +219,10 @@ impl Owner {
 
     async fn write_timed(&self, write: ArrayOp, priority: Priority) -> Result<(), Failure> {
         let asked = self.node().now();
-        let _bypass = (priority == Priority::AheadOfDestage).then(|| self.node().share.bypass());
+        let _bypass = (priority == Priority::AheadOfDestage).then(|| self.share().bypass());
         self.volume.attempt(&self.claim, write).await?;
         if priority == Priority::BesideDestage {
-            self.node().share.wrote_in(self.node().now() - asked, Duration::ZERO);
+            self.share().wrote_in(self.node().now() - asked, Duration::ZERO);
         }
         Ok(())
     }

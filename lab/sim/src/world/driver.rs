@@ -281,6 +281,11 @@ impl World {
         }
     }
 
+    /// How many disks a host keeps anything in memory for, apart from its ledger.
+    pub fn remembered_disks(&self, node: Node) -> usize {
+        self.machines[node.0].daemon.iter().map(|it| it.host.remembered_disks()).sum()
+    }
+
     /// How many operations a host has asked of its flash that have not finished, and their bytes.
     pub fn flash_backlog(&self, node: Node) -> (usize, u64) {
         let extents = self.machines[node.0].flash.unfinished().map(FlashOp::extent);

@@ -115,6 +115,10 @@ impl Shards {
         self.hosts.iter().any(|host| host.lists(disk, seq))
     }
 
+    pub fn remembered_disks(&self) -> usize {
+        self.hosts.iter().map(Host::remembered_disks).sum()
+    }
+
     pub fn deadline(&self) -> Option<Time> {
         self.hosts.iter().filter_map(Host::deadline).min()
     }

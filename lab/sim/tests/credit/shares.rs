@@ -48,8 +48,15 @@ fn time_drain(world: &mut World, disk: DiskId) -> Verdict<Duration> {
 }
 
 fn world_of(disks: u64, flash_mib: u32) -> Verdict<World> {
+    world_with_second_array(disks, 0, flash_mib)
+}
+
+fn world_with_second_array(first: u64, second: u64, flash_mib: u32) -> Verdict<World> {
     let mut layout = layout(2, flash_mib, 150_000);
-    layout.disks = (1..=disks).map(|number| DiskLayout::new(number, 256 << 20)).collect();
+    layout.disks = (1..=first + second).map(|number| DiskLayout::new(number, 256 << 20)).collect();
+    for disk in &mut layout.disks[first as usize..] {
+        disk.spec.volume.uri = format!("tandem://second:1/{}", disk.spec.name);
+    }
     layout.hosts.iter_mut().for_each(|host| host.tuning.hold = secs(3600));
     let mut world = World::new(layout, 1);
     world.disks().into_iter().try_for_each(|disk| world.attach(OWNER, disk))?;
@@ -108,6 +115,22 @@ fn nor_do_twenty_slow_volumes() -> Verdict {
     let drain = world.command(OWNER, Command::Drain(healthy)).expect("it runs");
     assert!(world.run_until(secs(120), |world| Ok(world.result(drain).is_some()))?);
     assert!(world.result(drain).is_some_and(Result::is_ok));
+    Ok(())
+}
+
+#[test]
+fn twenty_slow_volumes_of_another_array_cost_a_healthy_disk_nothing() -> Verdict {
+    let (healthy, mut world) = (DiskId(1), world_with_second_array(1, 20, 256)?);
+    scatter(&mut world, healthy, 1000)?;
+    let alone = time_drain(&mut world, healthy)?;
+    world.disks().into_iter().try_for_each(|disk| scatter(&mut world, disk, 1000))?;
+    for slow in world.disks().split_off(1) {
+        world.inject(Fault::VolumeIsSlow(slow, 2000));
+        world.command(OWNER, Command::Drain(slow));
+    }
+    world.run_for(secs(10))?;
+    let took = time_drain(&mut world, healthy)?;
+    assert!(took < 2 * alone, "{took:?} against {alone:?}");
     Ok(())
 }
 

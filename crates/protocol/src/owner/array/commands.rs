@@ -222,11 +222,7 @@ impl FencedVolume {
             _ => (0, request.answer_bytes()),
         };
         let reads = expected_bytes.div_ceil(claim.node().tuning.get().array_operation_bytes);
-        claim
-            .node()
-            .share
-            .spare_reads()
-            .count(reads, matches!(request, ArrayOp::Write { .. }).into());
+        claim.share().spare_reads().count(reads, matches!(request, ArrayOp::Write { .. }).into());
         self.writes.update(|count| count + charged.min(1));
         self.write_operations.update(|count| count + charged);
 

@@ -402,7 +402,7 @@ impl FencedVolume {
             self.fenced().await;
             self.examine_superblock(claim, self.token(claim)).await
         };
-        let share = &claim.node().share;
+        let share = claim.share();
         let Finding::InOrder(found) =
             self.in_turn(claim, &share.background_reads(), examine).await?
         else {

@@ -196,7 +196,7 @@ impl Destager {
                 self.sweeps.borrow_mut().relogs.note_writes(best.gain, 1);
                 let unread = aim(Reach { bridges: false, ..self.write_reach(&owner.claim) });
                 if best.gain > unread.gain {
-                    _read = owner.node().share.spare_reads().reserve(owner.node().now());
+                    _read = owner.share().spare_reads().reserve(owner.node().now());
                     may_read = _read.is_some();
                 }
 
@@ -324,7 +324,7 @@ impl Destager {
     /// What one write of data may cover now.
     pub fn write_reach(&self, claim: &Claim) -> Reach {
         let tuning = claim.node().tuning.get();
-        let (share, now) = (&claim.node().share, claim.node().now());
+        let (share, now) = (claim.share(), claim.node().now());
         let are_cheaper = share.reads_are_cheaper(now)
             || (self.sweeps.borrow().relogs.has_waited(now) && !share.are_reads_reserved(now));
         Reach {
@@ -450,7 +450,7 @@ impl Destager {
                 .inspect_err(|_| self.has_failed_writes.set(true))
             {
                 Ok((_, streak)) => {
-                    owner.node().share.wrote_in(owner.node().now() - asked, gathering);
+                    owner.share().wrote_in(owner.node().now() - asked, gathering);
                     let written = Written { range: part, before, streak, round };
                     pass.unflushed.borrow_mut().push(written);
                 }

@@ -27,7 +27,7 @@ impl Destager {
             && sweeps.ages.after_another_lap(now, seq) < tuning.relog_age_limit;
         (is_young || !holds(Rule::BoundRelogs))
             && tuning.relog_bytes_per_second > 0
-            && (owner.node().share.is_busy() || sweeps.relogs.has_waited(now))
+            && (owner.share().is_busy() || sweeps.relogs.has_waited(now))
             && self.may_relog(owner)
             && sweeps.relogs.pays(
                 gain,

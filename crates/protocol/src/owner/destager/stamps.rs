@@ -74,7 +74,7 @@ impl Destager {
         }
         let conditions = self.sweep_conditions(owner);
         Haste {
-            is_array_idle: !owner.node().share.is_busy(),
+            is_array_idle: !owner.share().is_busy(),
             is_all_swept: conditions.backlog_sectors == 0,
             is_space_short: conditions.space_is_short(),
             is_nearly_full: conditions.usage.pressure >= ROOM_ENDS,

@@ -110,7 +110,7 @@ impl Destager {
         };
         // Weights are whole numbers, so the disk pays afterwards for what was rounded up.
         let exact = weight as f64 * share;
-        let permit = owner.node().share.permit(&self.destage_turn, exact.ceil() as u64).await;
+        let permit = owner.share().permit(&self.destage_turn, exact.ceil() as u64).await;
         self.destage_turn.charge(exact.ceil() / exact - 1.0, exact.ceil() as u64);
         permit
     }
@@ -291,7 +291,7 @@ impl Destager {
     /// counter's writes too, which would otherwise take the array from destage.
     pub async fn permit_to_write_through(&self, owner: &Owner) -> Permit {
         let _gate = self.write_through_gate.take(1).await;
-        let (share, turn) = (&owner.node().share, &self.write_through_turn);
+        let (share, turn) = (owner.share(), &self.write_through_turn);
         if owner.volume.join_batch(owner.node().now()) {
             share.permit_at_once(turn, owner.weight())
         } else {

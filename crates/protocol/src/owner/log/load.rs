@@ -21,6 +21,7 @@ use tandem_log::{SECTOR_BYTES, Sector, Seq};
 
 use super::Log;
 use crate::Urgency;
+use crate::holder::IndexCharge;
 use crate::node::Node;
 use crate::owner::{Claim, Owner, OwnerIndex};
 use crate::task::yield_now;
@@ -40,11 +41,13 @@ struct Load {
     /// The records that the takeover or this load has found in the array journal, in order.
     journaled: Vec<RecordMeta>,
     replay: Replay,
+    charge: IndexCharge,
 }
 
 impl Load {
-    fn new(log: &RangeSet<Seq>, journaled: &[RecordMeta]) -> Self {
-        Self { unread: log.clone(), journaled: journaled.to_vec(), replay: Replay::default() }
+    fn new(node: &Node, log: &RangeSet<Seq>, journaled: &[RecordMeta]) -> Self {
+        let (replay, charge) = (Replay::default(), node.charge_for_index(0));
+        Self { unread: log.clone(), journaled: journaled.to_vec(), replay, charge }
     }
 
     /// Reads on to the end of the log, or else returns the position whose summary no holder gave.
@@ -126,6 +129,7 @@ impl Load {
             (replay, left)
         };
         (self.replay, *rest) = node.compute_in_steps(bytes, work).await;
+        self.charge.set(self.replay.bytes());
     }
 
     /// Makes `index` complete for the region that a sector is in.
@@ -137,6 +141,7 @@ impl Load {
             sorted
         };
         *index = node.compute_in_steps(bytes, work).await;
+        self.charge.set(self.replay.bytes() + index.memory_bytes());
     }
 
     async fn finish(mut self, node: &Node) -> Index {
@@ -180,8 +185,9 @@ pub async fn pause_between_steps(node: &Node) {
 
 /// Freeing a large index in one go would hold up every guest.
 pub fn discard_index(node: &Node, index: OwnerIndex) {
-    let mut steps = index.dismantle();
+    let (charge, mut steps) = (node.charge_for_index(index.memory_bytes()), index.dismantle());
     node.spawn(Urgency::Background, async move {
+        let _charge = charge;
         while steps.nth(DISMANTLING_STEPS_AT_A_TIME).is_some() {
             yield_now().await;
         }
@@ -196,7 +202,7 @@ impl Log {
         log: &RangeSet<Seq>,
         journaled: &[RecordMeta],
     ) -> Result<(), Seq> {
-        let mut load = Load::new(log, journaled);
+        let mut load = Load::new(owner.node(), log, journaled);
         load.read_summaries(owner).await?;
         let index = load.finish(owner.node()).await;
         discard_index(owner.node(), self.index.replace(index.into()));
@@ -214,13 +220,13 @@ impl Log {
         journaled: &[RecordMeta],
     ) {
         discard_index(owner.node(), self.index.take());
-        let load = Load::new(log, journaled);
+        let load = Load::new(owner.node(), log, journaled);
         owner.spawn(Urgency::GuestBulk, async |owner| owner.log.keep_loading(&owner, load).await);
     }
 
     /// Loads the index of the log that this epoch has opened with, under what it knows already.
     pub async fn load_from_summaries(&self, owner: &Owner, log: &RangeSet<Seq>) {
-        self.keep_loading(owner, Load::new(log, &[])).await;
+        self.keep_loading(owner, Load::new(owner.node(), log, &[])).await;
     }
 
     /// A summary is never skipped: any sector might be dirty in the records that it lists.
@@ -245,6 +251,7 @@ impl Log {
             load.sort(owner.node(), unwanted, &mut adopted).await;
         }
         let dirty_sectors = adopted.dirty_sectors();
+        drop(load);
         self.merge_index(&owner.claim, adopted).await;
         let took = owner.node().now() - began;
         tracing::info!(disk, dirty_sectors, summaries = ?read_in, ?took, "loaded the index");
@@ -271,7 +278,7 @@ impl Log {
 
     /// The index of a part of the log, however long its holders take to give their summaries.
     pub async fn replay(&self, owner: &Owner, log: &RangeSet<Seq>) -> Index {
-        let mut load = Load::new(log, &[]);
+        let mut load = Load::new(owner.node(), log, &[]);
         while load.read_summaries(owner).await.is_err() {
             owner.node().clock.sleep(RETRY).await;
         }

@@ -236,7 +236,7 @@ impl Reader {
         demand: &MissDemand,
         read: impl Fn() -> F,
     ) -> Result<Bytes, E> {
-        let (node, share) = (owner.node(), owner.node().share.misses());
+        let (node, share) = (owner.node(), owner.share().misses());
         let _room = self.misses.window.take(operations(range)).await;
         loop {
             owner.volume.fenced().await;
@@ -269,7 +269,7 @@ impl Reader {
         demand: &MissDemand,
         read: impl Future<Output = Result<Bytes, E>>,
     ) -> Result<Bytes, E> {
-        let (node, share) = (owner.node(), owner.node().share.misses());
+        let (node, share) = (owner.node(), owner.share().misses());
         let is_beside_stamp = owner.volume.is_being_checked();
         let (sent, mut read) = (node.now(), std::pin::pin!(read));
         let result = match node.clock.within(share.overdue_after(), &mut read).await {
@@ -290,7 +290,7 @@ impl Reader {
                     drop(permit);
                 });
             }
-            node.share.read_in(node.now(), node.now() - asked);
+            owner.share().read_in(node.now(), node.now() - asked);
         }
         result
     }

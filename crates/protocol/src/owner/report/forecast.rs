@@ -112,7 +112,7 @@ impl Report {
         let reach = owner.destager.write_reach(&owner.claim);
         let bridges = reach.bridges
             || (node.tuning.get().bridge_from_array
-                && node.share.reads_were_lately_cheaper(node.now()));
+                && owner.share().reads_were_lately_cheaper(node.now()));
         let (mut census, mut steps) = (Census::new(dirty_bytes, reach.sectors, bridges), 0u32);
         let count = loop {
             if let Some(count) = census.step(&owner.log.loaded_index()) {
