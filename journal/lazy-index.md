@@ -85,7 +85,7 @@ The slow loads have not made faults rarer. The same 2,703 seeds injected 56,380 
 
 - Reads of older data waited for the whole index, until [outlines.md](outlines.md).
 - A loss that is found during the load makes all such reads wait until the operator accepts it, and not only reads of the lost records.
-- The memory of an index that is being built does not count towards the budget until its merge begins. Nor does one that a migration's source keeps: [`index_escapes_the_budget`](../lab/known-issues/index_escapes_the_budget.py).
+- The memory of an index that was being built, or that a migration's source kept, [did not count](bugs/memory-that-nobody-counts.md) towards the budget.
 
 ## While the index loads
 

@@ -165,7 +165,6 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [foreign-flash-passes-for-a-restore.md](foreign-flash-passes-for-a-restore.md): Another cluster's flash passed for a sign that etcd was restored.
 - [full-journal-freezes-a-guest.md](full-journal-freezes-a-guest.md): With no mirror, overwrites stopped until the whole log was destaged.
 - [copies-of-bad-blocks-fill-the-journal.md](copies-of-bad-blocks-fill-the-journal.md): With no mirror, copies of unwritable blocks filled the journal for good.
-- [full-ledger-passes-for-full-flash.md](full-ledger-passes-for-full-flash.md): Full ledgers stopped repair, and kept disks writing through for good.
 - [full-ledgers-swamp-etcd.md](full-ledgers-swamp-etcd.md): Mirrors with full ledgers were changed round and round.
 - [full-partner-ledger-drops-disk.md](full-partner-ledger-drops-disk.md): A partner dropped the second record of a disk.
 - [full-pool-holds-a-trim-on-lio.md](full-pool-holds-a-trim-on-lio.md): On LIO, a trim with a ragged end waited while the pool was full. **It is still open for a LUN whose unmaps have not been tried.**
@@ -226,7 +225,6 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [ring-without-a-size.md](ring-without-a-size.md): A ring that had no size yet made the relay panic, and close that connection.
 - [second-preempt-locks-up-lio.md](second-preempt-locks-up-lio.md): A second PREEMPT AND ABORT locked up LIO.
 - [takeover-cut-short-never-ends-on-lio.md](takeover-cut-short-never-ends-on-lio.md): A takeover that a stall cut short never ended on LIO.
-- [removed-disks-fill-the-flash.md](removed-disks-fill-the-flash.md): After a recovery, removed disks filled the flash.
 - [slow-bad-page-in-ledger-delays-start.md](slow-bad-page-in-ledger-delays-start.md): A bad page in the ledger delayed its host's start by minutes.
 - [slow-bad-sector-blocks-start.md](slow-bad-sector-blocks-start.md): A sector that was slow to fail kept a host from reading its flash.
 - [slow-bad-sector-flaps-device.md](slow-bad-sector-flaps-device.md): A sector that was slow to fail took the device out of service at every read.
@@ -536,6 +534,8 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [flattened-parent-gives-a-clone-wrong-data.md](flattened-parent-gives-a-clone-wrong-data.md): A clone of a clone read zeros, or another volume's later writes.
 - [forced-neighbour-passes-for-a-hung-path.md](forced-neighbour-passes-for-a-hung-path.md): On LIO, forcing one disk off a host lost data of another.
 - [forwarded-read-shows-a-first-try.md](forwarded-read-shows-a-first-try.md): A reader at a migration's destination saw a write twice.
+- [full-cache-never-learns-a-file.md](full-cache-never-learns-a-file.md): A full cache never took up a file that was read in order.
+- [full-ledger-passes-for-full-flash.md](full-ledger-passes-for-full-flash.md): Full ledgers stopped repair, and kept disks writing through for good.
 - [full-socket-folder-lets-a-second-writer-in.md](full-socket-folder-lets-a-second-writer-in.md): A full socket folder let a second writer in.
 - [guest-older-than-the-install.md](guest-older-than-the-install.md): A guest that was older than the installation could be neither adopted nor resumed.
 - [hung-write-lands-after-a-restart.md](hung-write-lands-after-a-restart.md): A hung write landed on the next run's records.
@@ -545,19 +545,25 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [lio-owner-writes-without-proof.md](lio-owner-writes-without-proof.md): On LIO, an owner wrote although it had not ended the old sessions.
 - [lost-portal-ends-the-wait-on-lio.md](lost-portal-ends-the-wait-on-lio.md): On LIO, taking a silent portal away lost data.
 - [lvm-driver-cuts-an-extended-volume.md](lvm-driver-cuts-an-extended-volume.md): The LVM driver cut off the new part of an extended volume.
+- [many-disks-stop-a-restart.md](many-disks-stop-a-restart.md): A daemon with about 1,170 disks never restarted under systemd.
+- [memory-that-nobody-counts.md](memory-that-nobody-counts.md): Indexes escaped their budget, and removed disks left memory behind.
 - [migrating-rbd-image-aborts-daemons.md](migrating-rbd-image-aborts-daemons.md): An image in `rbd migration` aborted daemons, or stopped its disk.
 - [migration-strands-a-second-guest.md](migration-strands-a-second-guest.md): A migration took a shared disk from a second guest.
 - [one-disk-aborts-host-after-host.md](one-disk-aborts-host-after-host.md): One disk aborted host after host.
+- [polling-spends-a-cpu-quota.md](polling-spends-a-cpu-quota.md): Polling spent a CPU quota.
 - [power-cut-makes-hosts-disown-their-drives.md](power-cut-makes-hosts-disown-their-drives.md): One power cut made hosts refuse their own drives.
 - [reboot-drops-a-disk-from-the-guests-backups.md](reboot-drops-a-disk-from-the-guests-backups.md): A backup of a guest's group silently lacked some of its disks.
 - [recovery-fences-another-clusters-disk.md](recovery-fences-another-clusters-disk.md): A recovery fenced a LUN that another cluster had taken.
 - [release-cuts-a-grown-disk.md](release-cuts-a-grown-disk.md): A release cut a grown disk to its old size.
 - [removal-calls-another-drive-erased.md](removal-calls-another-drive-erased.md): `host drive remove` said `It is erased` of a drive that had guests' data.
 - [removal-erases-another-users-drive.md](removal-erases-another-users-drive.md): `host drive remove` zeroed somebody else's file system.
+- [removed-disks-fill-the-flash.md](removed-disks-fill-the-flash.md): After a recovery, removed disks filled the flash.
 - [renewal-makes-the-next-backup-miss-changes.md](renewal-makes-the-next-backup-miss-changes.md): A renewal made a second checkpoint, and later backups lacked the writes in between.
 - [restart-forgets-a-writer-behind-a-fork.md](restart-forgets-a-writer-behind-a-fork.md): A restart forgot a writer that was behind a forking proxy, or out of sight.
 - [forked-writer-leaves-two-places.md](forked-writer-leaves-two-places.md): A forked writer left two places.
 - [shrunk-memory-passes-for-a-crash.md](shrunk-memory-passes-for-a-crash.md): A VMM that shrank its memory hung its host.
+- [slow-array-holds-up-another.md](slow-array-holds-up-another.md): One array's slow volumes held up a drain to another.
+- [small-reads-overtake-a-large-one.md](small-reads-overtake-a-large-one.md): Tools' reads kept a guest's large read out.
 - [window-feeds-itself.md](window-feeds-itself.md): The window of small writes fed itself.
 - [reader-shuts-an-unseen-guest-out.md](reader-shuts-an-unseen-guest-out.md): A reader shut an unseen guest out.
 - [stale-copy-behind-a-proxy-takes-the-disk.md](stale-copy-behind-a-proxy-takes-the-disk.md): A stale copy behind a proxy took the disk.

@@ -5,6 +5,8 @@
 //! guests are active. But that pays only on a core of its own. On a shared one it takes time from
 //! others, and waits behind them, where a sleeper would be woken ahead of them.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tandem_protocol::Time;
@@ -55,6 +57,7 @@ pub enum Activity {
 
 pub struct Poller {
     mode: Polling,
+    is_quota_too_small: &'static AtomicBool,
     linger: Duration,
     guest_seen: Option<Time>,
     poll_until: Time,
@@ -71,6 +74,7 @@ impl Poller {
     pub fn new(mode: Polling, Linger(linger): Linger) -> Self {
         Self {
             mode,
+            is_quota_too_small: &quota::IS_TOO_SMALL,
             linger,
             guest_seen: None,
             poll_until: Time(0),
@@ -103,7 +107,9 @@ impl Poller {
             Polling::Always => true,
             Polling::Never => false,
             Polling::Adaptive => {
-                now >= self.retreat_until && now < self.poll_until && quota::allows_polling()
+                now >= self.retreat_until
+                    && now < self.poll_until
+                    && !self.is_quota_too_small.load(Relaxed)
             }
         }
     }
@@ -194,6 +200,16 @@ mod tests {
         assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
         assert!(run(&mut poller, &mut now, 60 * SECOND, Duration::from_micros(100)) < 0.01);
         run(&mut poller, &mut now, LONGEST_RETREAT, NOTHING);
+        assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
+    }
+
+    #[test]
+    fn polling_ends_for_as_long_as_the_quota_is_too_small() {
+        static IS_TOO_SMALL: AtomicBool = AtomicBool::new(true);
+        let (mut poller, mut now) = (Poller::new(Polling::Adaptive, Linger::ON_OWN_CORE), Time(0));
+        poller.is_quota_too_small = &IS_TOO_SMALL;
+        assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 0.0);
+        IS_TOO_SMALL.store(false, Relaxed);
         assert_eq!(run(&mut poller, &mut now, SECOND, NOTHING), 1.0);
     }
 

@@ -11,14 +11,9 @@ use std::{fs, io, thread};
 /// An operator can set a quota while the daemon runs.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-static IS_TOO_SMALL: AtomicBool = AtomicBool::new(false);
+pub static IS_TOO_SMALL: AtomicBool = AtomicBool::new(false);
 
-#[inline]
-pub fn allows_polling() -> bool {
-    !IS_TOO_SMALL.load(Relaxed)
-}
-
-/// Keeps [`allows_polling`] up to date, for a process that keeps up to so many `cores` busy if it polls.
+/// Keeps [`IS_TOO_SMALL`] up to date, for a process that keeps up to so many `cores` busy if it polls.
 pub fn watch(cores: usize) -> io::Result<()> {
     let keep_looking = move || {
         loop {

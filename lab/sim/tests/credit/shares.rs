@@ -118,9 +118,9 @@ fn nor_do_twenty_slow_volumes() -> Verdict {
     Ok(())
 }
 
-#[test]
-fn twenty_slow_volumes_of_another_array_cost_a_healthy_disk_nothing() -> Verdict {
-    let (healthy, mut world) = (DiskId(1), world_with_second_array(1, 20, 256)?);
+/// How many times as long the first disk takes to drain, once all others drain to slow volumes.
+fn delay_by_slow_volumes(mut world: World) -> Verdict<f64> {
+    let healthy = DiskId(1);
     scatter(&mut world, healthy, 1000)?;
     let alone = time_drain(&mut world, healthy)?;
     world.disks().into_iter().try_for_each(|disk| scatter(&mut world, disk, 1000))?;
@@ -129,8 +129,21 @@ fn twenty_slow_volumes_of_another_array_cost_a_healthy_disk_nothing() -> Verdict
         world.command(OWNER, Command::Drain(slow));
     }
     world.run_for(secs(10))?;
-    let took = time_drain(&mut world, healthy)?;
-    assert!(took < 2 * alone, "{took:?} against {alone:?}");
+    Ok(time_drain(&mut world, healthy)?.div_duration_f64(alone))
+}
+
+#[test]
+fn twenty_slow_volumes_of_another_array_cost_a_healthy_disk_nothing() -> Verdict {
+    let delay = delay_by_slow_volumes(world_with_second_array(1, 20, 256)?)?;
+    assert!(delay < 2.0, "{delay}");
+    Ok(())
+}
+
+/// A known issue, which docs/known-issues.md lists.
+#[test]
+fn still_open_twenty_slow_volumes_of_the_same_array_hold_up_a_healthy_drain() -> Verdict {
+    let delay = delay_by_slow_volumes(world_of(21, 256)?)?;
+    assert!(delay > 10.0, "{delay}");
     Ok(())
 }
 
