@@ -4,7 +4,7 @@ use tandem_log::{DiskId, SECTOR_BYTES};
 use tandem_protocol::recovery::{JournalSuperblock, Options};
 use tandem_protocol::{Command, Policy};
 use tandem_sim::{
-    Ask, DiskLayout, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
+    Ask, DiskLayout, DriveFault, Fault, Layout, Node, Promise, Verdict, Violation, World, ms, secs,
 };
 
 const DISK: DiskId = DiskId(1);
@@ -116,10 +116,12 @@ pub fn a_snapshot_from_before_the_disk_was_forgotten_is_restored(seed: u64) -> V
 }
 
 /// Every ledger has let the disk's tombstone go, and a recovery then rebuilds the disk from an older registry.
+/// One of the mirror's drives takes no writes meanwhile, so the mirror cannot erase and forget the disk.
 pub fn a_removed_disk_is_revived(seed: u64) -> Verdict {
     let (mut layout, hosts) = (Layout::plain(2), [OWNER, Node(1)]);
     layout.disks.extend((2..=60).map(|number| DiskLayout::new(number, 64 << 10)));
     layout.hosts.iter_mut().for_each(|host| host.geometry.segments = 24);
+    layout.hosts[1].drives = 2;
     let mut world = World::new(layout, seed);
     let use_once = |world: &mut World, disk| {
         world.attach(OWNER, disk)?;
@@ -127,8 +129,14 @@ pub fn a_removed_disk_is_revived(seed: u64) -> Verdict {
         world.require(OWNER, Command::Detach { disk, force: true })?;
         world.run_for(secs(2))
     };
+    world.attach(OWNER, DISK)?;
+    world.write(OWNER, DISK, 0..8)?;
+    let bay = world.record_bays(hosts[1], DISK).pop().expect("it has the write");
     use_once(&mut world, DISK)?;
     world.snapshot_registry();
+    let fault = Fault::Drive(DriveFault::IsUnrecognisable, hosts[1], bay);
+    world.inject(fault);
+    world.run_for(secs(1))?;
     world.remove_entry(DISK, &hosts);
     world.run_for(secs(2))?;
     (2..=60).try_for_each(|number| use_once(&mut world, DiskId(number)))?;
@@ -136,6 +144,7 @@ pub fn a_removed_disk_is_revived(seed: u64) -> Verdict {
     world.run_for(secs(1))?;
     world.recover(true)?;
     world.attach(OWNER, DISK)?;
+    world.lift(fault);
     world.run_for(secs(2))?;
     world.write(OWNER, DISK, 0..8)?;
     world.inject(Fault::Destroyed(OWNER));
