@@ -270,9 +270,15 @@ class Disk:
             why = f"a server is using disk {self.name}: detach the volume first"
             raise TandemError("in-use", why)
 
-    def remove(self, is_in_use: Callable[[], bool], then: Callable[[Json | None], None]) -> None:
+    def remove(
+        self,
+        is_in_use: Callable[[], bool],
+        alone: Callable[[], contextlib.AbstractContextManager[None]],
+        then: Callable[[Json | None], None],
+    ) -> None:
         """Drains and forgets the disk, if there is one. That leaves a plain volume.
 
+        `alone` keeps the array's other work from the volume while the disk gives it back.
         `then` is given the disk as it was at the end, and runs before any attach or extend can.
         """
         with self.copying():
@@ -286,8 +292,9 @@ class Disk:
                     if view["attached_to"]:
                         self._end_attachment(view)
                     elif view["state"] == "detached":
-                        self.run("remove")
-                        then(view)
+                        with alone():
+                            self.run("remove")
+                            then(view)
                         return
                 if (view := self._await_drain()) and view["attached_to"]:
                     why = f"disk {self.name} was attached while it drained: detach the volume first"

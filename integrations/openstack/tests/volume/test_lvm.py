@@ -10,6 +10,7 @@ from unittest import mock
 
 import pytest
 from cinder import objects
+from cinder.image import image_utils
 from cinder.volume import configuration
 from cinder.volume import driver as cinder_driver
 from file_cloud import BLOCK, Cloud, Guest
@@ -48,7 +49,16 @@ class VolumeGroup:
     def get_volume(self, name: str) -> dict[str, str]:
         return {"size": f"{self.path(name).stat().st_size / GIB:.2f}"}
 
-    def activate_lv(self, _: str) -> None:
+    def create_lv_snapshot(self, name: str, source: str, _: str) -> None:
+        subprocess.run(["cp", "--sparse=always", self.path(source), self.path(name)], check=True)
+
+    def delete(self, name: str) -> None:
+        self.path(name).unlink()
+
+    def lv_has_snapshot(self, _: str) -> bool:
+        return False
+
+    def activate_lv(self, _: str, **__: object) -> None:
         pass
 
     def get_lvm_version(self, _: str) -> tuple[int, ...]:
@@ -171,3 +181,40 @@ def test_a_multiattach_volume_keeps_the_export_that_its_server_is_given(cloud: C
     cloud.driver.initialize_connection(volume, connector)
     calls = [it[0] for it in cloud.driver.target_driver.method_calls]
     assert calls[-3:] == ["remove_export", "create_export", "initialize_connection"]
+
+
+def test_a_revert_keeps_no_write_where_its_snapshot_has_zeros(
+    cloud: Cloud, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    driver, volume = cloud.driver, cloud.volume()
+    monkeypatch.setattr(driver.configuration, "lvm_type", "thin", raising=False)
+    use(cloud, volume, [0])
+    snapshot = cloud.snapshot(volume)
+    use(cloud, volume, [2 * MIB])
+    monkeypatch.setattr(driver, "_create_temp_volume", lambda *_, **__: cloud.volume())
+    with pytest.raises(NotImplementedError):
+        driver.revert_to_snapshot(cloud.context, volume, snapshot)
+    # Cinder then takes these steps.
+    temp = driver._create_temp_volume_from_snapshot(
+        cloud.context, volume, snapshot, status="in-use"
+    )
+    driver.create_export(cloud.context, volume, {})
+    files = f"if={driver.local_path(temp)}", f"of={driver.local_path(volume)}"
+    driver.vg.execute("dd", *files, "bs=1M", "count=4", "conv=sparse")
+    driver.delete_volume(temp)
+    guest = Guest(cloud.attach(volume, "h1"))
+    assert guest.has(b"a") and guest.connection.request("read", 2 * MIB, BLOCK) == (0, bytes(BLOCK))
+
+
+def test_a_reimage_of_a_plain_volume_keeps_nothing_past_the_image(
+    cloud: Cloud, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    volume = cloud.volume()
+    use(cloud, volume, [2 * MIB])
+    back_up(cloud, volume)
+    monkeypatch.setattr(cloud.driver.configuration, "lvm_type", "thin", raising=False)
+    for name in "temporary_file", "fetch_to_raw", "convert_image":
+        monkeypatch.setattr(image_utils, name, mock.MagicMock())
+    cloud.driver.copy_image_to_volume(cloud.context, volume, None, "empty", disable_sparse=True)
+    with open(cloud.driver.local_path(volume), "rb") as file:
+        assert not any(file.read(4 * MIB))

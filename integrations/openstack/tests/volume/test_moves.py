@@ -9,7 +9,7 @@ from file_cloud import Files, Guest
 
 from tandem_openstack.api import Api, Deadline, TandemError
 from tandem_openstack.disk import Disk
-from tandem_openstack.volume import cached, locks
+from tandem_openstack.volume import cached, locks, records
 
 
 def to_another_pool(cloud, volume):
@@ -264,3 +264,32 @@ def test_a_reimage_that_cannot_fetch_its_image_loses_nothing(cloud):
     with pytest.raises(OSError, match="Glance is down"):
         reimage(cloud, volume)
     assert Guest(cloud.attach(volume, "h1")).has(b"a")
+
+
+def test_once_its_guest_has_switched_a_migration_ends_without_tandem(cloud, monkeypatch):
+    (volume, guest), new = cloud.dirty_volume(), cloud.volume()
+    volume.migration_status, new.migration_status = "migrating", f"target:{volume.id}"
+    volume.save()
+    new.save()
+    attachment = cloud.attach(new, "h1")
+    assert not records.has_switched_to_new_copy(volume)
+    attachment.attach_status = "attached"  # Nova completes it after the switch.
+    attachment.save()
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Api, "run", None)
+        assert cloud.driver.terminate_connection(volume, guest.attachment.connector)
+        cloud.forget(volume, guest.attachment)
+        changes = cloud.driver.update_migrated_volume(cloud.context, volume, new, "in-use")
+    assert changes["_name_id"] == new.id
+    cloud.driver.delete_volume(volume)
+    assert not cloud.disk(volume) and not guest.write(b"b")
+
+
+def test_once_its_old_copy_is_gone_a_migration_ends_without_tandem(cloud, monkeypatch):
+    def delete(driver, volume, stock=Files.delete_volume):
+        stock(driver, volume)
+        monkeypatch.setattr(Api, "run", None)
+
+    monkeypatch.setattr(Files, "delete_volume", delete)
+    assert cloud.driver.migrate_volume(cloud.context, cloud.volume(), "other pool") == (True, None)

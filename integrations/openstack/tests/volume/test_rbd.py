@@ -2,17 +2,19 @@
 
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
 import pytest
-from cinder import objects
+from cinder import db, objects
 from cinder.volume import volume_utils
 from cinder.volume.drivers import rbd as cinder_rbd
 from file_cloud import BLOCK, JOURNAL_BYTES, Cloud, Guest
 from os_brick.initiator import linuxrbd
 
+from tandem_openstack.api import TandemError
 from tandem_openstack.volume import rbd
 from tandem_openstack.volume.cached import GIB
 
@@ -108,6 +110,8 @@ def used_volume(cloud: Cloud) -> Any:
 def test_no_copy_has_what_lies_past_the_disk(ceph_cloud: Cloud, header_bytes: int) -> None:
     cloud, driver = ceph_cloud, ceph_cloud.driver
     driver.header_bytes = header_bytes
+    if header_bytes:
+        db.volume_type_encryption_create(cloud.context, cloud.type_id, {"provider": "luks"})
     volume, disk_bytes = used_volume(cloud), GIB + header_bytes
     snapshot = cloud.snapshot_record(volume)
     snapshot.update(driver.create_snapshot(snapshot))
@@ -152,3 +156,33 @@ def test_an_upload_ends_with_the_disk(
     meta = {"id": "image", "disk_format": disk_format}
     cloud.driver.copy_volume_to_image(cloud.context, volume, None, meta)
     assert sizes == [GIB]
+
+
+def test_a_removal_waits_for_a_flatten_and_leaves_no_room(ceph_cloud: Cloud, setting: Any) -> None:
+    cloud, driver = ceph_cloud, ceph_cloud.driver
+    volume = used_volume(cloud)
+    cloud.tandem("disk", "detach", volume.id)
+    setting("tandem_attach_timeout", 5)
+    flatten = driver._between_flattens(volume.name)
+    with flatten, ThreadPoolExecutor() as other, pytest.raises(TandemError, match="flattening"):
+        other.submit(driver._leave_tandem, volume, in_a_hurry=True).result()
+    assert cloud.disk(volume)
+    driver._leave_tandem(volume)
+    assert Image(driver, volume.name).size() == GIB
+
+
+def test_a_removal_cuts_off_no_extend_that_etcd_lacks(ceph_cloud: Cloud) -> None:
+    volume = used_volume(ceph_cloud)
+    (image := Image(ceph_cloud.driver, volume.name)).resize(2 * GIB)
+    ceph_cloud.driver._leave_tandem(volume)
+    assert image.size() == 2 * GIB
+
+
+def test_no_copy_cuts_off_a_room_that_guests_have_had(ceph_cloud: Cloud) -> None:
+    cloud, volume = ceph_cloud, ceph_cloud.volume()
+    with pytest.raises(TandemError, match="extend the volume to 2 GiB"):
+        cloud.driver.before_volume_copy(cloud.context, volume, None)
+    cloud.driver.extend_volume(volume, 2)
+    assert Image(cloud.driver, volume.name).size() == 2 * GIB
+    volume.size = 2
+    cloud.driver.before_volume_copy(cloud.context, volume, None)

@@ -97,22 +97,33 @@ class Cached(driver.BaseVD):
 
     @abc.abstractmethod
     def _size_past_tandem(self, volume: Volume) -> int:
-        """The volume's size on the array, in whole GiB."""
+        """How many GiB a copy needs, in order to have all that a guest can have written."""
 
     def _make_room_for_tandem(self, volume: Volume, new_size: int) -> None:
         """Grows a disk's volume before `disk resize`, on an array where Tandem cannot."""
 
     def _take_back_tandems_room(self, volume: Volume, removed: Json | None) -> None:
-        """Shrinks a plain volume on such an array. `removed` is its disk, if that has just gone."""
+        """Gives a plain volume its size again. `removed` is its disk, if that has just gone."""
+
+    def _alone_with_tandem(
+        self, volume: Volume, deadline: Deadline
+    ) -> contextlib.AbstractContextManager[None]:
+        """Keeps out whatever the array does to a volume for the sake of another."""
+        return contextlib.nullcontext()
+
+    def _empty_past_tandem(self, volume: Volume) -> None:
+        """Runs before Cinder copies over a volume, for an array where that copy leaves out zeros."""
 
     def _tandem_disk(self, volume: Volume, *, in_a_hurry: bool = False) -> Disk:
         seconds = self.configuration.tandem_attach_timeout if in_a_hurry else math.inf
         return Disk(self._tandem_api, lock, records.disk_name(volume), Deadline(seconds))
 
     def _leave_tandem(self, volume: Volume, *, in_a_hurry: bool = False) -> None:
+        disk = self._tandem_disk(volume, in_a_hurry=in_a_hurry)
         with contextlib.nullcontext() if in_a_hurry else self._tandem_threads.for_a_copy():
-            self._tandem_disk(volume, in_a_hurry=in_a_hurry).remove(
+            disk.remove(
                 lambda: bool(users_of(volume)),
+                functools.partial(self._alone_with_tandem, volume, disk.deadline),
                 functools.partial(self._take_back_tandems_room, volume),
             )
 
@@ -194,6 +205,9 @@ class Cached(driver.BaseVD):
         return {spec: int(value) for spec, value in qos["specs"].items() if spec in LIMITS}
 
     def terminate_connection(self, volume: Volume, connector: Json | None, **kwargs: Any) -> Any:
+        if records.has_switched_to_new_copy(volume):
+            # The migration could not end if this failed. The old copy's deletion does all of it.
+            return True  # Cinder then leaves the export too.
         disk = self._tandem_disk(volume, in_a_hurry=True)
         with disk.attaching():
             if not disk.show():
@@ -314,8 +328,11 @@ class Cached(driver.BaseVD):
         records.check_has_not_moved(volume)
         self._take_back_tandems_room(volume, None)
         self._check_size_past_tandem(volume, new_size)
-        if self._size_past_tandem(volume) < new_size:
+        if self._is_short_past_tandem(volume, new_size):
             super().extend_volume(volume, new_size)
+
+    def _is_short_past_tandem(self, volume: Volume, size: int) -> bool:
+        return self._size_past_tandem(volume) < size
 
     def revert_to_snapshot(self, context: Any, volume: Volume, snapshot: Snapshot) -> None:
         self._leave_tandem(volume)
@@ -347,8 +364,9 @@ class Cached(driver.BaseVD):
     def _create_temp_volume_from_snapshot(
         self, context: Any, volume: Volume, *args: Any, **kwargs: Any
     ) -> Any:
-        """Cinder reimages a volume from a snapshot by itself, through a temporary volume that it
-        marks `in-use`. The driver hears only of that volume's making and its deletion."""
+        """Cinder reimages a volume from a snapshot by itself, and reverts it too if the array
+        cannot. It copies from a temporary volume that it marks `in-use`. The driver hears only of
+        that volume's making and its deletion."""
         with contextlib.ExitStack() as locks:
             is_reimage = kwargs.get("status") == "in-use"
             if is_reimage:
@@ -357,6 +375,12 @@ class Cached(driver.BaseVD):
                 self._check_size_past_tandem(volume, volume.size)
             source = super()._create_temp_volume_from_snapshot(context, volume, *args, **kwargs)
             if is_reimage:
+                try:
+                    self._empty_past_tandem(volume)
+                except Exception:
+                    self.delete_volume(source)
+                    source.destroy()
+                    raise
                 self._tandem_reimages[source.id] = locks.pop_all()
             return source
 
@@ -381,10 +405,14 @@ class Cached(driver.BaseVD):
 
     @contextlib.contextmanager
     def _unless_changed_past_tandem(self, volume: Volume) -> Iterator[None]:
-        """Guards the step that gives up the old copy of a volume. An extend fails that too."""
+        """Guards the step that gives up the old copy of a volume. An extend fails that too.
+
+        Nothing may fail the migration afterwards, or Cinder would go on naming the old copy.
+        """
         with self._unless_back_in_tandem(volume):
             self._check_size_past_tandem(volume, volume.size)
             yield
+            records.note_move(volume)
 
     def migrate_volume(self, context: Any, volume: Volume, host: Json) -> Any:
         if users_of(volume):
@@ -397,7 +425,7 @@ class Cached(driver.BaseVD):
                 has_moved, changes = super().migrate_volume(context, volume, host)
             finally:
                 self._tandem_moving.remove(volume.id)
-            if has_moved:
+            if has_moved and volume.migration_status != "completing":  # It is the same copy.
                 with self._unless_back_in_tandem(volume):
                     records.note_move(volume)
             return has_moved, changes
@@ -418,12 +446,12 @@ class Cached(driver.BaseVD):
             # No lock is held during Cinder's copy, so a backup may have removed a guest's disk.
             if records.connection_ids(src_vol) - self._tandem_earlier_connections.pop(src_vol.id):
                 raise attached_during_migration(src_vol)
-            records.note_move(src_vol)
 
     def update_migrated_volume(
         self, ctxt: Any, volume: Volume, new_volume: Volume, original_volume_status: str
     ) -> Any:
-        if self._tandem_disk(new_volume).show():  # A disk's volume must not be renamed.
+        # A disk's volume must not be renamed. Asking Tandem could fail the migration's last step.
+        if records.connection_ids(new_volume):
             return {
                 "_name_id": new_volume.name_id,
                 "provider_location": new_volume.provider_location,

@@ -152,24 +152,26 @@ class Driver(Cached, lvm.LVMVolumeDriver):
         with self._unless_changed_past_tandem(volume) if is_moving else contextlib.nullcontext():
             super()._delete_volume(volume, is_snapshot)
 
-    def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
-        """The LVM driver would fetch the image straight into the volume, under its disk.
+    def _empty_past_tandem(self, volume: Volume) -> None:
+        """Makes the logical volume anew. Its snapshots are thin, and so outlive it."""
+        self._tandem_disk(volume).discard()
+        self.remove_export(contexts.get_admin_context(), volume)
+        if not self._volume_not_present(volume.name):  # An earlier try may have died.
+            self._delete_volume(volume)
+        self.create_volume(volume)
 
-        The logical volume is made anew, or it would have outdated data past the image's end.
-        """
+    def copy_image_to_volume(self, context: Any, volume: Volume, *args: Any, **kwargs: Any) -> None:
+        """In a reimage, the LVM driver would fetch the image straight into the volume, under its
+        disk, and would leave outdated data past the image's end."""
         disk, block = self._tandem_disk(volume), self.configuration.volume_dd_blocksize
         with self._reimaging_past_tandem(context, volume):
-            exists = not self._volume_not_present(volume.name)  # An earlier try may have died.
-            if exists and not disk.show():
+            is_reimage = kwargs.get("disable_sparse") or disk.show()
+            if not is_reimage and not self._volume_not_present(volume.name):
                 super().copy_image_to_volume(context, volume, *args, **kwargs)
                 return
             with image_utils.temporary_file() as image:
                 image_utils.fetch_to_raw(context, *args, image, block, size=volume.size)
-                disk.discard()
-                self.remove_export(contexts.get_admin_context(), volume)
-                if exists:
-                    self._delete_volume(volume)
-                self.create_volume(volume)
+                self._empty_past_tandem(volume)
                 image_utils.convert_image(
                     image, self.local_path(volume), "raw", src_format="raw", disable_sparse=True
                 )

@@ -1,18 +1,22 @@
 """Tandem in front of Ceph: `volume_driver = tandem_openstack.volume.rbd.Driver`."""
 
 import abc
+import contextlib
+import math
 import os
 import tempfile
 from typing import Any
 
+from cinder import context as contexts
 from cinder.objects.snapshot import Snapshot
 from cinder.objects.volume import Volume
-from cinder.volume import configuration, volume_utils
+from cinder.volume import configuration, volume_types, volume_utils
 from cinder.volume.drivers import rbd
 from oslo_config import cfg
 
-from ..api import Json
+from ..api import Deadline, Json
 from .cached import GIB, Cached
+from .clones import ClonesFirst
 from .records import users_of
 
 OPTIONS = [
@@ -47,7 +51,7 @@ def disk_bytes_at(snapshot: Snapshot) -> int | None:
     return int(note.removeprefix(DISK_BYTES)) if note.startswith(DISK_BYTES) else None
 
 
-class WithoutStamps(rbd.RBDDriver):
+class WithoutStamps(ClonesFirst):
     """A disk's image is larger than the disk, by the room for its stamp. This keeps that out of copies.
 
     The size that Cinder lists would not do, since an encrypted volume has its header on top of that.
@@ -65,6 +69,10 @@ class WithoutStamps(rbd.RBDDriver):
         if copy.size > source_size:
             header_bytes = disk_bytes - source_size * GIB if copy.encryption_key_id else 0
             self._resize(copy, size=copy.size * GIB + header_bytes)
+
+    def _resize(self, volume: Volume, **kwargs: Any) -> None:
+        with self._between_flattens(volume.name):
+            super()._resize(volume, **kwargs)
 
     def create_snapshot(self, snapshot: Snapshot) -> Any:
         disk_bytes = self._bytes_in_tandem(snapshot.volume)
@@ -126,9 +134,38 @@ class Driver(Cached, WithoutStamps):
         view = self._tandem_disk(volume).show()
         return int(view["size"]) if view else None
 
-    def _size_past_tandem(self, volume: Volume) -> int:
+    def _bytes_past_tandem(self, volume: Volume) -> int:
         with rbd.RBDVolumeProxy(self, volume.name, read_only=True) as image:
-            return int(image.size()) // GIB
+            return int(image.size())
+
+    def _size_past_tandem(self, volume: Volume) -> int:
+        """A room that was once left in the image counts, since guests have had it since."""
+        image_bytes = self._bytes_past_tandem(volume)
+        # Cinder does not count an encrypted volume's header. A temporary clone has one, but no key.
+        admin = contexts.get_admin_context()
+        if volume.encryption_key_id or volume_types.is_encrypted(admin, volume.volume_type_id):
+            return image_bytes // GIB
+        guests_bytes = self._bytes_in_tandem(volume) or image_bytes
+        return max(image_bytes // GIB, math.ceil(guests_bytes / GIB))
+
+    def _is_short_past_tandem(self, volume: Volume, size: int) -> bool:
+        return self._bytes_past_tandem(volume) < size * GIB
+
+    def _alone_with_tandem(
+        self, volume: Volume, deadline: Deadline
+    ) -> contextlib.AbstractContextManager[None]:
+        """A flatten has the image's lock, without which `disk remove` cannot shrink it."""
+        return self._between_flattens(volume.name, deadline=deadline)
+
+    def _take_back_tandems_room(self, volume: Volume, removed: Json | None) -> None:
+        """`disk remove` has done this, unless the pool was full or another program had the lock.
+
+        An image that reaches the next GiB has been extended, which a restored etcd may not know.
+        """
+        if removed:
+            disk_bytes = removed["size"]
+            if disk_bytes < self._bytes_past_tandem(volume) < (disk_bytes // GIB + 1) * GIB:
+                self._resize(volume, size=disk_bytes)
 
     def get_backup_device(self, context: Any, backup: Any) -> Any:
         """Ceph's backup driver reads the volume itself, even if it is offered a clone. It is refused

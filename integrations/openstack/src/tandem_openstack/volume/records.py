@@ -114,6 +114,18 @@ def attachment_with(volume: Volume, connector: Json) -> str | None:
     return on_host[0].id if on_host else None
 
 
+def has_switched_to_new_copy(volume: Volume) -> bool:
+    """Whether Nova has copied the volume for a migration, and its one server now uses that copy."""
+    servers = {it.instance_uuid for it in attachments_of(volume)}
+    if volume.migration_status != "migrating" or len(servers) != 1:
+        return False
+    admin = contexts.get_admin_context()
+    return any(
+        it.attach_status == "attached" and it.volume.migration_status == f"target:{volume.id}"
+        for it in objects.VolumeAttachmentList.get_all_by_instance_uuid(admin, *servers)
+    )
+
+
 def is_awaited(volume: Volume) -> bool:
     """Whether a connection to the volume is for another service, which waits only for a minute."""
     return volume.status not in ("downloading", "reverting")
