@@ -12,7 +12,7 @@ import traceback
 from collections.abc import Callable
 
 from cloud import cinder, glance, nova, until
-from things import OTHER, Resource, Server, Volume, daemon_dead, run
+from things import OTHER, Resource, Server, Volume, daemon_dead, etcd_paused, run
 
 KIND = sys.argv[1]
 IS_ON_CEPH = KIND in ("vhost", "nbd")
@@ -163,6 +163,84 @@ def revert(server: Server) -> None:
     volume.settle()
     server.check_and_delete(volume, count)
     assert server.found <= int(at_most)
+
+
+@step()
+def revert_to_zeros(_: Server) -> None:
+    volume = Volume(KIND)
+    with volume.attached() as qemu:
+        qemu("write -P 1 64M 4k")
+    snapshot = volume.snapshot()
+    snapshot.settle()
+    with volume.attached() as qemu:
+        qemu("write -P 2 64M 4k", "write -P 2 128M 4k")
+    volume.ask("revert", snapshot_id=snapshot.id)
+    volume.settle()
+    with volume.attached() as qemu:
+        qemu("read -P 1 64M 4k", "read -P 0 128M 4k")
+    volume.delete()
+
+
+@step(IS_ON_CEPH)
+def delete_two_ancestors(_: Server) -> None:
+    places, first = range(0, 1 << 30, 16 << 20), Volume(KIND)
+    with first.attached() as qemu:
+        qemu(*[f"write -P 1 {it} 1M" for it in places])
+    second = first.child()
+    third = second.child()
+    third.slow_its_flatten()
+    with third.attached() as qemu:
+        first.begin_deletion()
+        second.begin_deletion()
+        until(lambda: first.is_deleted() and second.is_deleted())
+        qemu(*[f"read -P 1 {it} 4k" for it in places])
+    third.delete()
+
+
+@step(IS_ON_CEPH)
+def back_up_during_a_flatten(_: Server) -> None:
+    parent = Volume(KIND)
+    with parent.attached() as qemu:
+        qemu("write 1M 300M")
+    volume = parent.child()
+    volume.slow_its_flatten()
+    with volume.attached() as qemu:
+        qemu("write 0 4k")
+    until(lambda: volume.disk()["state"] == "detached")
+    parent.begin_deletion()
+    until(lambda: run("rbd", "lock", "ls", f"volumes/volume-{volume.id}"))
+    backup = Resource("backup", volume_id=volume.id)
+    backup.settle()
+    until(parent.is_deleted)
+    cinder.delete(backup.path)
+    with volume.attached():
+        assert volume.disk()["size"] == 1 << 30
+    volume.delete()
+
+
+@step(KIND == "nbd")
+def retype_in_use_without_etcd(server: Server) -> None:
+    """etcd goes away during QEMU's copy. The next boot must have the new copy."""
+    volume, _ = written_volume(server)
+    look = "compute", server.host, "virsh", "dumpxml", server["OS-EXT-SRV-ATTR:instance_name"]
+    for back_end in "plain", KIND:
+        # Another key in the type makes Cinder copy, as it does between two pools.
+        kind = {"name": f"{back_end}-far"}
+        specs = {"extra_specs": {"volume_backend_name": back_end, "far:from": back_end}}
+        cinder.post("/types", json={"volume_type": kind | specs}, raise_exc=False)
+        volume.ask("os-retype", new_type=kind["name"], migration_policy="on-demand")
+        until(lambda: "<mirror" in run(*look))
+        with etcd_paused():
+            until(lambda: volume["migration_status"] == "success", 300)
+        volume.settle("in-use")
+        disk = server.says(r"WROTE (vd[^a])", since=len(server.console()))[1]
+        server.writes(disk)
+        count = server.count(disk)
+        server.ask("reboot", {"type": "HARD"})
+        server.settle()
+        assert int(server.says(rf"FOUND \w+ {volume.id[:20]} (\d+) ", since=0)[1]) >= count
+    server.detach(volume)
+    volume.delete()
 
 
 @step(IS_ON_CEPH)

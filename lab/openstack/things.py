@@ -6,7 +6,8 @@ import os
 import re
 import signal
 import subprocess
-from collections.abc import Iterator
+import uuid
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -20,8 +21,21 @@ def run(*command: str) -> str:
     return subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE).stdout
 
 
+def pid_of(name: str) -> int:
+    return int(json.loads((TANDEM_FOLDER / "cluster.json").read_text())["processes"][name]["pid"])
+
+
+@contextlib.contextmanager
+def etcd_paused() -> Iterator[None]:
+    os.kill(pid_of("etcd"), signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid_of("etcd"), signal.SIGCONT)
+
+
 def kill_daemon(host: str) -> None:
-    pid = json.loads((TANDEM_FOLDER / "cluster.json").read_text())["processes"][host]["pid"]
+    pid = pid_of(host)
     os.kill(pid, signal.SIGKILL)
     until(lambda: not Path(f"/proc/{pid}/exe").exists())
 
@@ -71,10 +85,44 @@ class Volume(Resource):
     def snapshot(self) -> Resource:
         return Resource("snapshot", volume_id=self.id)
 
-    def delete(self) -> None:
+    def child(self) -> "Volume":
+        snapshot = self.snapshot()
+        snapshot.settle()
+        return Volume(self["volume_type"], snapshot_id=snapshot.id)
+
+    def slow_its_flatten(self) -> None:
+        """It then takes seconds, as that of a volume of ordinary size does."""
+        setting = f"volumes/volume-{self.id}", "rbd_concurrent_management_ops", "1"
+        run("rbd", "config", "image", "set", *setting)
+
+    def begin_deletion(self) -> None:
         cinder.delete(f"{self.path}?cascade=true")
-        until(lambda: cinder.get(self.path, raise_exc=False).status_code == 404)
+
+    def is_deleted(self) -> bool:
+        return bool(cinder.get(self.path, raise_exc=False).status_code == 404)
+
+    def delete(self) -> None:
+        self.begin_deletion()
+        until(self.is_deleted)
         assert self.id not in run("tandem", "disk", "list", "--quiet")
+
+    @contextlib.contextmanager
+    def attached(self) -> Iterator[Callable[..., str]]:
+        """Attaches it as Nova does, but with no guest. Gives a function that runs `qemu-io` on it."""
+        connector = {"host": "h1", "tandem_host": "h1", "initiator": "iqn.2026-01.org.example:h1"}
+        fields = {
+            "volume_uuid": self.id,
+            "instance_uuid": str(uuid.uuid4()),
+            "connector": connector,
+        }
+        attachment = cinder.post("/attachments", json={"attachment": fields}).json()["attachment"]
+        path, uri = f"/attachments/{attachment['id']}", attachment["connection_info"]["nbd"]
+        cinder.post(f"{path}/action", json={"os-complete": None})
+        yield lambda *commands: run(
+            "qemu-io", "-f", "raw", *[f"--cmd={it}" for it in commands], uri
+        )
+        cinder.delete(path)
+        self.settle()
 
     @contextlib.contextmanager
     def slow_array(self) -> Iterator[None]:

@@ -10,7 +10,7 @@ from nova.virt.libvirt import config, driver, migration
 
 from .. import CAPTURED, CONNECTION_TYPE
 from ..api import Json
-from . import attachments, disks
+from . import attachments, disks, swaps
 
 LOG = logging.getLogger(__name__)
 
@@ -86,6 +86,7 @@ def apply() -> None:
     manager.ComputeManager._resume_guests_state = _boot_with_host
     manager.ComputeManager._detach_volume = _detach
     manager.ComputeManager._terminate_volume_connections = _disconnect
+    manager.ComputeManager._swap_volume = swaps.storing_early(manager.ComputeManager._swap_volume)
     # Each other way to boot a server where it is calls one of these before it reads its volumes.
     for name in ("_reboot_instance", "_power_on", "_get_rescue_image"):
         stock = getattr(manager.ComputeManager, name)
