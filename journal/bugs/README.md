@@ -17,6 +17,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [config-is-misread.md](config-is-misread.md): The config misread times, sizes and fault domains.
 - [dead-guests-write-lands-late.md](dead-guests-write-lands-late.md): A dead guest's write changed a block that its successor had read.
 - [deferred-error-misses-flush.md](deferred-error-misses-flush.md): A deferred error did not stop the flush beside it.
+- [deleting-two-ancestors-zeroes-a-volume.md](deleting-two-ancestors-zeroes-a-volume.md): Deleting two ancestors at once zeroed parts of a volume.
 - [discard-shows-as-dirty.md](discard-shows-as-dirty.md): A discard of 16 TB showed as 16 TB dirty.
 - [drain-believes-restored-etcd.md](drain-believes-restored-etcd.md): `drain`, `detach` and `remove` believed a restored entry.
 - [earlier-build-misreads-escaped-records.md](earlier-build-misreads-escaped-records.md): An earlier build of 0.3 served wrong data after a roll-back, or beside a later one.
@@ -34,6 +35,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [flash-file-goes-through-the-page-cache.md](flash-file-goes-through-the-page-cache.md): A flash file was written through the page cache.
 - [flash-in-memory-only-warns.md](flash-in-memory-only-warns.md): Flash in memory drew only a warning.
 - [flash-overwrites-another-users-drive.md](flash-overwrites-another-users-drive.md): The daemon took a drive that held somebody's file system.
+- [flatten-leaves-room-that-a-retype-cuts-off.md](flatten-leaves-room-that-a-retype-cuts-off.md): A flatten left room in an image, which a retype cut off.
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
 - [forced-out-guest-migrates-back.md](forced-out-guest-migrates-back.md): A guest that was forced out took its disk back by `virsh migrate`.
@@ -73,6 +75,8 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
+- [retype-without-etcd-boots-the-old-copy.md](retype-without-etcd-boots-the-old-copy.md): A retype without etcd booted the old copy.
+- [revert-on-lvm-keeps-later-writes.md](revert-on-lvm-keeps-later-writes.md): A revert on LVM kept later writes.
 - [rollback-past-a-replacement-waits.md](rollback-past-a-replacement-waits.md): Drives that went back past a replacement made a disk wait.
 - [shared-disk-meets-stale-memory.md](shared-disk-meets-stale-memory.md): A guest that had booted elsewhere was restored from its old memory, on a shared disk.
 - [recovery-undoes-a-detach.md](recovery-undoes-a-detach.md): A recovery brought back an attachment that had been detached.
