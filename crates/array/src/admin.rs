@@ -524,7 +524,8 @@ impl ArrayAdmin {
 
     /// Deletes the journal of a disk that has been removed, if it is kept apart and would outlast the volume.
     /// `fence` is the one that the removal left. It does nothing to a later disk's journal.
-    /// An RBD image also loses its stamp, and the room that it was given for that. Returns false if its pool is too full.
+    /// An RBD image also loses its stamp, and the room that it was given for that. Returns false if its pool is too full,
+    /// or another program has its lock.
     pub async fn erase_journal(&self, spec: &DiskSpec, fence: Token) -> Result<bool, AdminError> {
         let driver = self.of(&spec.volume)?;
         let Some(image) = driver.journal_apart() else { return Ok(true) };

@@ -182,7 +182,7 @@ pub(crate) trait JournalApart: Sync {
     async fn has_gone_back_alone(&self, disk_bytes: u64) -> Result<bool, AdminError>;
 
     /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
-    /// Returns false if a lack of space has kept something of Tandem's past the disk.
+    /// Returns false if a lack of space or another program has kept something of Tandem's past the disk.
     async fn erase_journal(&self, disk_bytes: u64, fence: Token) -> Result<bool, AdminError>;
 }
 

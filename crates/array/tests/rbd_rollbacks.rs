@@ -3,8 +3,7 @@
 
 mod common;
 
-use std::io::{self, Write};
-use std::os::fd::OwnedFd;
+use std::io;
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 
@@ -50,15 +49,7 @@ fn begin_rollback(ceph: &Ceph, image_bytes: u64) -> (Host, KillOnDrop, UnixStrea
 fn begin_rollback_behind(ceph: &Ceph, mut host: Host) -> (Host, KillOnDrop, UnixStream) {
     ceph.run("rbd snap create vm@old").unwrap();
     stamp_under(ceph, "vm", &mut host, token(1, 1), 1);
-    let (report, mut stderr) = UnixStream::pair().unwrap();
-    stderr.set_nonblocking(true).unwrap();
-    while stderr.write(&[0; 512]).is_ok() {}
-    stderr.set_nonblocking(false).unwrap();
-    let mut command = Command::new("rbd");
-    command.arg("-c").arg(ceph.conf()).stderr(OwnedFd::from(stderr));
-    command.args(["--rbd-concurrent-management-ops", "1", "snap", "rollback", "vm@old"]);
-    let rollback = KillOnDrop(command.spawn().unwrap());
-    wait_until("its lock", || ceph.lock_holder("vm").unwrap().is_some()).unwrap();
+    let (rollback, report) = ceph.begin_stalled(&["snap", "rollback", "vm@old"], "vm").unwrap();
     (host, rollback, report)
 }
 

@@ -29,7 +29,7 @@ pub enum Removed {
     /// By this one.
     Now,
     /// By this one, but its RBD image keeps its stamp or the room for that.
-    OnFullPool {
+    WithRoom {
         /// Where the disk ended.
         disk_bytes: u64,
     },
@@ -163,7 +163,7 @@ impl Operator {
                 let (array, fence) = (self.array(), Token::giving_back(disk.entry.epoch));
                 self.note("the disk has been removed, but the array has not deleted its journal");
                 if !self.ask_array(|| array.erase_journal(&disk.entry.spec, fence)).await? {
-                    removed = Removed::OnFullPool { disk_bytes: disk.entry.spec.size_bytes };
+                    removed = Removed::WithRoom { disk_bytes: disk.entry.spec.size_bytes };
                 }
             }
         }

@@ -40,7 +40,7 @@ pub(super) fn erase_under(
 }
 
 /// Deletes what is left of a disk that etcd no longer has, and whose last fence was `fence`.
-/// Returns false if a full pool has kept the stamp or its room in the image.
+/// Returns false if a full pool or another program's lock has kept the stamp or its room in the image.
 pub(super) fn erase_journal(uri: &RbdImage, disk_bytes: u64, fence: Token) -> Result<bool, Fault> {
     let client = Client::connect(uri)?;
     let own_id = image_id_in(uri, &client)?;
@@ -50,7 +50,11 @@ pub(super) fn erase_journal(uri: &RbdImage, disk_bytes: u64, fence: Token) -> Re
     let token = Token { connection: fence.connection + 1, ..fence };
     let mut is_plain = true;
     let erased = erase_under(uri, token, |connection| {
-        is_plain = unless_full(SpareStamp::erase(connection, disk_bytes, !uri.has_spare))?;
+        is_plain = match SpareStamp::erase(connection, disk_bytes, !uri.has_spare) {
+            // That may be a guest, which never lets go.
+            Err(Fault::LockInUse(_) | Fault::LockLeftBehind(_)) => false,
+            erased => unless_full(erased)?,
+        };
         connection.objects.remove_journal()
     });
     match unless_missing(erased) {

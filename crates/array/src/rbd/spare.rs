@@ -142,7 +142,7 @@ impl SpareStamp {
         connection.objects.write_journal(RECORD_OFFSET, self.encode()).await
     }
 
-    /// Blocks. Zeroes the sector, if it still holds a stamp and no other program is at work on the image.
+    /// Blocks. Zeroes the sector, if it still holds a stamp. Fails if another program has the image's lock.
     /// If it `may_shrink`, an image that has been grown, and has nothing else past its disk, gets the disk's size.
     pub(super) fn erase(
         connection: &Connection,
@@ -150,10 +150,7 @@ impl SpareStamp {
         may_shrink: bool,
     ) -> Result<(), Fault> {
         let Some(recorded) = block_on(Self::recorded(connection))? else { return Ok(()) };
-        match image_lock::take(connection) {
-            Err(Fault::LockInUse(_) | Fault::LockLeftBehind(_)) => return Ok(()),
-            taken => taken?,
-        }
+        image_lock::take(connection)?;
         let (image, image_bytes) = (&connection.image, connection.image.size_bytes()?);
         // A roll-back can have brought earlier stamps back.
         let all = only_stamps_in(image, disk_bytes.min(image_bytes)..image_bytes)?;

@@ -2,7 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
+use std::io::Write;
 use std::net::IpAddr;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
@@ -11,7 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
 
-use super::{KillOnDrop, run_tool, wait_for};
+use super::{KillOnDrop, run_tool, wait_for, wait_until};
 use crate::roster::Member;
 
 const MONITOR: &str = "mon.a";
@@ -182,6 +185,18 @@ impl Ceph {
     /// Runs one of Ceph's tools as its administrator, and returns what it printed.
     pub fn run(&self, line: &str) -> Result<String> {
         run_tool(&mut self.command(&format!("timeout {TOOL_TIMEOUT} {line}")))
+    }
+
+    /// Starts `rbd` on `image`. It gets the lock, and stands still until its report of progress is read.
+    pub fn begin_stalled(&self, words: &[&str], image: &str) -> Result<(KillOnDrop, UnixStream)> {
+        let (report, mut stderr) = UnixStream::pair()?;
+        stderr.set_nonblocking(true)?;
+        while stderr.write(&[0; 512]).is_ok() {}
+        stderr.set_nonblocking(false)?;
+        let mut command = self.command("rbd --rbd-concurrent-management-ops 1");
+        let program = KillOnDrop(command.args(words).stderr(OwnedFd::from(stderr)).spawn()?);
+        wait_until("its lock", || matches!(self.lock_holder(image), Ok(Some(_))))?;
+        Ok((program, report))
     }
 
     fn json(&self, line: &str) -> Result<Value> {

@@ -3,7 +3,7 @@
 use std::os::unix::fs::FileExt;
 use std::sync::Barrier;
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use anyhow::{Result, ensure};
 use tandem_cluster::harness::{Ceph, Cluster, TIMEOUT, wait_for, wait_until};
@@ -355,6 +355,28 @@ fn a_removal_takes_back_the_room_for_the_stamp_unless_that_has_other_data() -> R
         ceph.run(&format!("rbd object-map check --no-progress {name}"))?;
         assert!(!ceph.run(&format!("rbd info {name}"))?.contains("invalid"));
     }
+    Ok(())
+}
+
+#[test]
+fn a_removal_during_a_flatten_does_not_call_its_image_plain() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("64M").up()?);
+    ceph.create_image("parent", DISK_BYTES)?;
+    for step in ["snap create parent@s", "snap protect parent@s", "clone parent@s vm"] {
+        ceph.run(&format!("rbd {step}"))?;
+    }
+    cluster.run(&["disk", "add", "vm", "--volume", &ceph.uri("vm")])?;
+    Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &[1; 4096])?;
+    cluster.force_detach("vm")?;
+    wait_until("a free lock", || matches!(ceph.lock_holder("vm"), Ok(None)))?;
+    let (mut flatten, mut report) = ceph.begin_stalled(&["flatten", "vm"], "vm")?;
+
+    let answer = cluster.run(&["disk", "remove", "vm"])?;
+    io::copy(&mut report, &mut io::sink())?;
+    assert!(flatten.wait()?.success());
+    let advice = answer.split('`').nth(1).unwrap_or_else(|| panic!("no advice: {answer}"));
+    ceph.run(&advice.replace("POOL/IMAGE", "vm"))?;
+    assert_eq!(ceph.export("vm")?.metadata()?.len(), DISK_BYTES);
     Ok(())
 }
 
