@@ -29,7 +29,7 @@ An object that such a clone copies is no longer sparse, unless it is all zeros.
 
 Ceph's `copyup` does nothing to an object that exists. So a login to a clone of a clone that has snapshots now sends that call itself, with data that it has checked, before it writes through librbd. It does so even for an object that the write or the trim covers. With wrong bytes put into that call on purpose, the snapshots of a plain and of a striped clone had those bytes, so it is this copy that counts. It costs such an image one or two more writes of each object that it copies, which was not timed. By the code, a snapshot that is the image's first can still come between the look for snapshots and a write that then stalls.
 
-**What is left.** An `rbd flatten` of the clone goes wrong if its parent's flatten ends meanwhile, and the snapshot behind that is deleted. A snapshot in the trash is deleted by that flatten itself. With objects of 4 KiB, 16.46 of the clone's 16.78 MB were wrong. With no host logged in, and so no part of Tandem's running, 16.54 MB were. The bug is librbd's.
+**What is left.** An `rbd flatten` of the clone goes wrong if its parent's flatten ends meanwhile, and the snapshot behind that is deleted. A snapshot in the trash is deleted by that flatten itself. With objects of 4 KiB, 16.46 of the clone's 16.78 MB were wrong. With no host logged in, and so no part of Tandem's running, 16.54 MB were. The bug is librbd's. Cinder's driver [keeps clear of it](deleting-two-ancestors-zeroes-a-volume.md).
 
 | tried or weighed | why it does not close this |
 | --- | --- |
