@@ -52,7 +52,7 @@ The throttle never pauses a writer for more than 0.4 s, and at this scale a gues
 A real host is in that state only if 2.5 writes a second from each of its disks outrun the array. An evacuation then gets little room, and may end only when destage has passed the log that it should copy.
 
 **What still passes 90% is repair.** The fleet is at 86% or more when the storm cuts a host off, and the eleven others must take that host's copies. On 6 hosts that gave 92% without the exception. We did not hold repair back for the sake of the figure.
-At the finer scale, and without the exception, the fullest host reached 79%, or 85% if the storm begins with 850 GB dirty on each host.
+At the finer scale the fullest host reaches 79%. Without the exception, it reached 85% if the storm began with 850 GB dirty on each host.
 
 Two tries gained nothing: giving an evacuation's copies to the owner first, and to the holder that has most of the log. After seven racks the fleet was 72% full with both, against 74%, and its fullest host was the same.
 
@@ -73,3 +73,5 @@ and a forced takeover counts all of the log as dirty again. We did not measure t
 
 At every step of the registry, the simulator looked at every disk twice, and at every release of spare copies it cloned every entry. So its time grew with the square of the fleet. It now looks only at the disk whose entry was swapped.
 [Its memory](bugs/every-mirrored-disk-takes-156-kb.md) was the protocol's.
+
+The storm then went round in 39 minutes on a busy machine, with 7.9 GB of memory. Every promise held, and the fullest host reached 90.0%. That is one run, of the build without the exception. The other storms on 240 hosts were not run again.
