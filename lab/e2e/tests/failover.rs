@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
 use tandem_array::VolumeFault;
-use tandem_cluster::harness::{Builder, Cluster, wait_for, wait_until};
+use tandem_cluster::harness::{Builder, Cable, CableFault, Cluster, wait_for, wait_until};
 use tandem_guest::Client;
 
 use crate::idle_qemu::qemu_with;
@@ -118,6 +118,29 @@ fn a_repeat_says_where_the_disks_went_although_etcd_has_been_lost_since() -> Res
     assert_eq!(places(&again), places(&first));
     assert!(again.iter().all(|it| it.moved_earlier), "{again:?}");
     check_served(&cluster, &again, 2)
+}
+
+#[test]
+fn it_waits_for_an_heir_that_is_slow_to_answer_while_that_keeps_its_lease() -> Result<()> {
+    let cluster = hosts(3).up()?;
+    let _guests = dirty_disks(&cluster, 1)?;
+    cluster.kill("h1")?;
+    cluster.run(&[&FAILOVER[..], &["--to", "h2"]].concat())?;
+
+    let mut config: toml::Table = std::fs::read_to_string(cluster.config_path())?.parse()?;
+    let admin = &mut config["hosts"]["h2"]["admin"];
+    let cable = Cable::new(admin.as_str().context("no address")?.parse()?)?;
+    *admin = cable.address().to_string().into();
+    let path = cluster.dir().join("slow.toml");
+    std::fs::write(&path, config.to_string())?;
+    cable.fail(CableFault::Silent)?;
+    let mut repeat = cluster.command(&[&FAILOVER[..], &["--json"]].concat());
+    let repeat = repeat.env("TANDEM_CONFIG", path).stdout(Stdio::piped()).spawn()?;
+    std::thread::sleep(Duration::from_secs(12));
+    cable.mend();
+    let output = repeat.wait_with_output()?;
+    ensure!(output.status.success(), "{output:?}");
+    check_served(&cluster, &serde_json::from_slice::<Failover>(&output.stdout)?.disks, 1)
 }
 
 #[test]

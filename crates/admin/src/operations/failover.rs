@@ -25,6 +25,8 @@ use crate::placement::{Candidate, Orphan, place};
 
 /// After so many rounds in which hosts have declined a group, the fault is taken to be the group's.
 const MOST_DECLINES: usize = 3;
+/// A host that has taken disks and keeps its lease may only be starved. The other guests wait this long for its answer.
+const LIVE_HEIR_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Where a dead host's disks are now.
 #[derive(Clone, Debug, Serialize)]
@@ -239,6 +241,10 @@ impl Operator {
             let lone = BTreeSet::from_iter(lone.map(|group| &group[0].name));
             let mut unbound = self.unbound_disks(&groups, &outcomes).await;
             unbound.retain(|name| run.unbound.insert(name.clone()));
+            let patience = |host| match fleet.get(&host).is_some_and(|it| it.live) {
+                true => LIVE_HEIR_PATIENCE.min(self.time_left()),
+                false => PATIENCE,
+            };
             let mut is_finished = true;
             for (host, (name, attempt)) in outcomes {
                 match attempt {
@@ -250,7 +256,7 @@ impl Operator {
                         run.settle(&name, dead, Err(Error::GroupNotMoved(why).to_string()));
                     }
                     Attempt::Missed(why)
-                        if !planned.contains(&name) && first_asked.elapsed() > PATIENCE =>
+                        if !planned.contains(&name) && first_asked.elapsed() > patience(host) =>
                     {
                         let why = format!("{why}; if {host} is dead too, fail it over");
                         run.settle(&name, host, Err(why));
