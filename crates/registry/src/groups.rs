@@ -61,7 +61,9 @@ impl Registry {
     /// among them until it has another guest or a group.
     pub async fn disks_outside(&self, group: &str) -> Result<Vec<Entry>> {
         let named = self.disks_of_guest(group).await?.into_iter().map(|it| it.entry);
-        let mut disks = Vec::from_iter(named.filter(|it| it.spec.group.as_deref() != Some(group)));
+        let is_outside = |it: &Entry| it.spec.group.as_deref() != Some(group);
+        let mut disks =
+            Vec::from_iter(named.filter(|it| is_outside(it) && !it.has_changed_hands()));
         for id in self.other_disks(group).await?.shared.into_values() {
             let is_its = |it: &Entry| match it.spec.group.as_deref() {
                 Some(own) => it.spec.is_shared && own != group,

@@ -179,6 +179,31 @@ fn a_disk_that_is_taken_out_of_a_stopped_guests_group_leaves_its_backups() -> Re
 }
 
 #[test]
+fn a_disk_that_is_given_anothers_group_while_it_is_open_leaves_with_the_guests_stop() -> Result<()>
+{
+    let (cluster, qemu) = guest_with_plugged_disk()?;
+    cluster.run(&["disk", "set", "vol", "--group", "bob"])?;
+    assert_eq!(covered(&cluster)?, BOTH, "the guest still has it open");
+    drop(qemu);
+    assert_eq!(covered(&cluster)?, ["root"]);
+    cluster.run(&["disk", "set", "vol", "--group", ""])?;
+    assert_eq!(covered(&cluster)?, ["root"]);
+    Ok(())
+}
+
+#[test]
+fn a_disk_that_is_still_in_a_former_guests_group_belongs_to_the_guest_that_plugs_it_in()
+-> Result<()> {
+    let (cluster, mut qemu) = running_guest()?;
+    cluster.run(&["disk", "set", "vol", "--group", "former"])?;
+    plug(&mut qemu, &cluster.attach("vol", "h1")?.nbd)?;
+    wait_for_last_guest(&cluster, Some("alice"))?;
+    drop(qemu);
+    assert_eq!(covered(&cluster)?, BOTH);
+    Ok(())
+}
+
+#[test]
 fn still_open_a_hot_plug_that_etcd_never_hears_of_is_lost_with_its_host() -> Result<()> {
     let (cluster, mut qemu) = running_guest()?;
     let uri = cluster.attach("vol", "h1")?.nbd;

@@ -13,6 +13,9 @@ pub struct LastGuest {
     name: Option<String>,
     /// The attachment under which that is known to hold. Release 0.6.0 moves a disk without changing this.
     generation: Generation,
+    /// The group that the disk was in when the guest opened it, unless that was the guest's own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    found_in: Option<String>,
 }
 
 impl LastGuest {
@@ -32,11 +35,18 @@ impl Entry {
         self.attachment.is_some_and(|it| it.generation != self.last_guest.generation)
     }
 
+    /// Whether it has been given another's group since that guest opened it. Release 0.6.0 does so and keeps the name.
+    pub fn has_changed_hands(&self) -> bool {
+        let LastGuest { name, found_in, .. } = &self.last_guest;
+        ![&None, name, found_in].contains(&&self.spec.group)
+    }
+
     /// Says whose the present attachment is. Returns whether that changes the entry.
     pub fn set_last_guest(&mut self, name: Option<&str>) -> bool {
         let generation = name.and(self.attachment).map_or(Generation::NONE, |it| it.generation);
         let changes = self.last_guest.changes;
-        let new = LastGuest { changes, name: name.map(Into::into), generation };
+        let found_in = self.spec.group.clone().filter(|it| name.is_some_and(|name| name != it));
+        let new = LastGuest { changes, name: name.map(Into::into), generation, found_in };
         let is_change = new != self.last_guest;
         if is_change {
             self.last_guest = LastGuest { changes: changes.saturating_add(1), ..new };
@@ -90,6 +100,17 @@ mod tests {
         entry.attachment = Some(entry.new_attachment(host(3)));
         entry.move_with_group(host(4), true);
         assert_eq!(guest(&entry), Some(("alice", true)));
+    }
+
+    #[test]
+    fn a_disk_changes_hands_with_a_group_that_its_guest_did_not_find_it_in() {
+        let mut entry = attached_entry();
+        entry.spec.group = Some("former".into());
+        entry.set_last_guest(Some("alice"));
+        for group in [Some("former"), Some("alice"), None, Some("bob")] {
+            entry.spec.group = group.map(Into::into);
+            assert_eq!(entry.has_changed_hands(), group == Some("bob"));
+        }
     }
 
     #[test]
