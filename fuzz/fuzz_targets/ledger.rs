@@ -41,9 +41,10 @@ impl Frame {
         for (record, edits) in &self.records {
             let truth = match record {
                 Record::Disk => disk(),
-                Record::DiskWithPassword => {
-                    disk().replace(r#""uri":"""#, r#""uri":"iscsi://u%{encrypted}ppppppppppppppppppppppp@san/iqn.x/1""#)
-                }
+                Record::DiskWithPassword => disk().replace(
+                    r#""uri":"""#,
+                    r#""uri":"iscsi://u%{encrypted}ppppppppppppppppppppppp@san/iqn.x/1""#,
+                ),
                 Record::Freeze => r#"{"frozen_until":1}"#.into(),
                 Record::Departures => r#"{"former_clusters":[3]}"#.into(),
                 Record::Certified => r#"{"authority":4}"#.into(),
