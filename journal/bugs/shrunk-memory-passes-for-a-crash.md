@@ -13,4 +13,4 @@ SIGBUS is no longer noted. So a disk whose library dies of that signal is not he
 
 ## Test
 
-`lab/audit/audit.py hostile` failed five rounds of five, and passed six of six with the fix. No ordinary test has this case yet.
+`lab/audit/audit.py hostile` failed five rounds of five, and passed six of six with the fix. `a_mapped_file_that_shrinks_is_no_crash` in `crates/runtime` has the same order of handlers.

@@ -9,10 +9,11 @@ use std::ffi::{c_int, c_void};
 use std::fs::File;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering, compiler_fence, fence};
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 use std::{io, mem, ptr};
 
-use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap_anonymous};
+use rustix::fs::{MemfdFlags, ftruncate, memfd_create};
+use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap, mmap_anonymous};
 use vm_memory::{FileOffset, MmapRegion};
 
 /// Blows when any of the mappings that were made with it loses its file.
@@ -54,7 +55,7 @@ fn guarded() -> MutexGuard<'static, Vec<Guarded>> {
     ALL.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-static FORMER_HANDLER: OnceLock<libc::sigaction> = OnceLock::new();
+static HANDLER: Once = Once::new();
 
 /// Part of a shared file. It is guarded on every thread, for as long as it is mapped.
 #[derive(Clone, Debug)]
@@ -73,7 +74,7 @@ impl Mapping {
             // The kernel would refuse to replace or unmap it.
             return Err(io::Error::other("a shared region ends in the middle of a huge page"));
         }
-        FORMER_HANDLER.get_or_init(install_handler);
+        HANDLER.call_once(install_handler);
         let region = MmapRegion::from_file(FileOffset::new(file, offset), len as usize);
         let region = region.map_err(io::Error::other)?;
         keep_out_of_core_dumps(&region)?;
@@ -115,24 +116,29 @@ fn keep_out_of_core_dumps(region: &MmapRegion) -> rustix::io::Result<()> {
     unsafe { madvise(region.as_ptr().cast(), region.size(), Advice::LinuxDontDump) }
 }
 
-fn install_handler() -> libc::sigaction {
+fn install_handler() {
     // SAFETY: all zeros is a valid `sigaction`, and `on_bus_error` has the signature that
     // `SA_SIGINFO` calls for.
     unsafe {
-        let (mut action, mut former): (libc::sigaction, libc::sigaction) = mem::zeroed();
+        let mut action: libc::sigaction = mem::zeroed();
         action.sa_sigaction = on_bus_error as *const () as usize;
-        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK;
-        libc::sigaction(libc::SIGBUS, &action, &mut former);
-        former
+        action.sa_flags = libc::SA_SIGINFO | libc::SA_ONSTACK | libc::SA_RESTART;
+        libc::sigaction(libc::SIGBUS, &action, ptr::null_mut());
     }
 }
 
+/// The process goes on with its guard, or not at all.
 extern "C" fn on_bus_error(_: c_int, info: *mut libc::siginfo_t, _: *mut c_void) {
-    // SAFETY: the kernel passes a valid `siginfo_t`, which for SIGBUS holds an address.
-    let address = unsafe { (*info).si_addr() }.addr();
-    if let (None, Some(former)) = (blank_out(address), FORMER_HANDLER.get()) {
-        // SAFETY: this puts back what the kernel gave us. The access then faults again, into it.
-        unsafe { libc::sigaction(libc::SIGBUS, former, ptr::null_mut()) };
+    // SAFETY: the kernel passes a valid `siginfo_t`, which for a fault holds an address.
+    let (code, address) = unsafe { ((*info).si_code, (*info).si_addr().addr()) };
+    // Otherwise a process has sent it, or the kernel warns of a page that nothing has touched yet.
+    let is_fault = code > 0 && code != libc::BUS_MCEERR_AO;
+    if is_fault && blank_out(address).is_none() {
+        // SAFETY: neither call touches memory. The signal ends the process as this handler returns.
+        unsafe {
+            libc::signal(libc::SIGBUS, libc::SIG_DFL);
+            libc::raise(libc::SIGBUS);
+        }
     }
 }
 
@@ -142,13 +148,21 @@ fn blank_out(address: usize) -> Option<()> {
         guarded().iter().filter(|it| it.addresses.contains(&address)).find_map(if_mapped)?;
     fuse.0.store(true, Ordering::SeqCst);
     BLOWN_FUSES.fetch_add(1, Ordering::SeqCst);
-    let access = ProtFlags::READ | ProtFlags::WRITE;
-    let flags = MapFlags::PRIVATE | MapFlags::FIXED | MapFlags::NORESERVE;
+    let (start, len) = (region.as_ptr().cast(), region.size());
+    let (access, flags) =
+        (ProtFlags::READ | ProtFlags::WRITE, MapFlags::FIXED | MapFlags::NORESERVE);
+    // A kernel that does not overcommit charges for all of an anonymous mapping at once, and for a file page by page.
+    let file = memfd_create(c"blank", MemfdFlags::CLOEXEC)
+        .and_then(|file| ftruncate(&file, len as u64).map(|()| file));
     // SAFETY: the range is exactly a live mapping of ours, and stays mapped with the same access, so
     // no pointer into it dangles. Its bytes become zeros, which any other process that has the file
     // could have made them at any time. Users allow for that: they copy through raw pointers or use
     // atomics, and never make a slice of it.
-    unsafe { mmap_anonymous(region.as_ptr().cast(), region.size(), access, flags) }.ok()?;
+    let blank = unsafe {
+        file.and_then(|file| mmap(start, len, access, flags | MapFlags::SHARED, file, 0))
+            .or_else(|_| mmap_anonymous(start, len, access, flags | MapFlags::PRIVATE))
+    };
+    blank.ok()?;
     // The access can go on whether or not this succeeds.
     let _ = keep_out_of_core_dumps(&region);
     Some(())
@@ -156,7 +170,7 @@ fn blank_out(address: usize) -> Option<()> {
 
 #[cfg(test)]
 mod tests {
-    use rustix::fs::{MemfdFlags, memfd_create};
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
     use super::*;
 
@@ -169,16 +183,47 @@ mod tests {
         !flags.split_whitespace().any(|flag| flag == "dd")
     }
 
-    #[test]
-    fn neither_a_mapping_nor_the_blank_that_replaces_it_is_in_a_core_dump() {
+    /// A mapping whose file has been cut to nothing.
+    fn shrunk() -> Mapping {
         let file = File::from(memfd_create("test", MemfdFlags::CLOEXEC).unwrap());
         file.set_len(4096).unwrap();
         let mapping = Mapping::new(file.try_clone().unwrap(), 0, 4096, &Fuse::default()).unwrap();
-        assert!(!is_dumped(&mapping));
         file.set_len(0).unwrap();
+        mapping
+    }
+
+    fn touch(mapping: &Mapping) {
         // SAFETY: it is mapped, and guarded.
-        let touch = || unsafe { mapping.region().as_ptr().write_volatile(1) };
-        std::thread::scope(|scope| scope.spawn(touch).join().unwrap());
+        unsafe { mapping.region().as_ptr().write_volatile(1) }
+    }
+
+    #[test]
+    fn neither_a_mapping_nor_the_blank_that_replaces_it_is_in_a_core_dump() {
+        let mapping = shrunk();
+        assert!(!is_dumped(&mapping));
+        std::thread::scope(|scope| scope.spawn(|| touch(&mapping)).join().unwrap());
         assert!(mapping.fuse().is_blown() && !is_dumped(&mapping));
+    }
+
+    #[test]
+    fn the_guard_outlasts_a_signal_that_no_access_has_caused() {
+        let mapping = shrunk();
+        // SAFETY: the call touches no memory.
+        assert_eq!(unsafe { libc::raise(libc::SIGBUS) }, 0);
+        assert!(!mapping.fuse().is_blown());
+        touch(&mapping);
+        assert!(mapping.fuse().is_blown());
+    }
+
+    /// The limit on data refuses an anonymous mapping, as a kernel that does not overcommit would.
+    #[test]
+    fn the_guard_works_without_anonymous_memory_or_without_descriptors() {
+        for resource in [Resource::Data, Resource::Nofile] {
+            let (mapping, limit) = (shrunk(), getrlimit(resource));
+            setrlimit(resource, Rlimit { current: Some(1), ..limit }).unwrap();
+            touch(&mapping);
+            setrlimit(resource, limit).unwrap();
+            assert!(mapping.fuse().is_blown());
+        }
     }
 }

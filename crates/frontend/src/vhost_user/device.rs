@@ -226,8 +226,13 @@ impl Device {
         Ok(None)
     }
 
+    /// Once the VMM has lost any of its memory, the request stays unfinished, and the connection is about to end.
     pub fn complete(&mut self, request: Request, status: Status) -> Result<(), Fault> {
         self.memory.write(&[status as u8], request.status_address)?;
+        // This comes after the status, because that may have gone into blank memory too, like a read's data.
+        if self.memory.fuse.is_blown() {
+            return self.memory.write(&[Status::IoError as u8], request.status_address);
+        }
         let Some(ring) = &mut self.slots[request.ring].ring else { return Ok(()) };
         ring.give_back(&self.memory, request.head, request.written_bytes as u32 + 1)
     }

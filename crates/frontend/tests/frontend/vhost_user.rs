@@ -10,8 +10,8 @@ use rustix::net::{RecvFlags, recv};
 use rustix::process::{PidfdFlags, PidfdGetfdFlags, getpid, pidfd_getfd, pidfd_open};
 use tandem_protocol::Export;
 use tempfile::tempdir;
-use vhost::VhostBackend;
 use vhost::vhost_user::VhostUserFrontend;
+use vhost::{VhostBackend, VhostUserMemoryRegionInfo};
 use virtio_bindings::virtio_blk::*;
 use vmm_sys_util::sock_ctrl_msg::ScmSocket;
 
@@ -178,6 +178,40 @@ fn shrinking_shared_memory_ends_only_that_connection() {
     guest.submit(0, 0, OUT, 0, &[(DATA, 512, 0)]);
     wait_until("the VMM is hung up on", || vmm.get_features().is_err());
     assert_eq!(nbd.read(0, 512), [1; 512]);
+}
+
+/// The whole region goes blank, but the rings are in another, and so could still carry an answer.
+#[test]
+fn no_read_is_answered_once_a_page_of_its_region_is_lost() {
+    // The first read's data, or its status, is in the lost page.
+    for (data, status) in [(4096, 512), (0, 4096)] {
+        let dir = tempdir().unwrap();
+        let host = MemoryHost::start(dir.path());
+        let (guest, mut vmm) = Guest::boot(&host, "a");
+        let high = shared_file(8192);
+        let region = VhostUserMemoryRegionInfo {
+            guest_phys_addr: MEMORY_BYTES,
+            memory_size: 8192,
+            userspace_addr: VMM_ADDRESS + MEMORY_BYTES,
+            mmap_offset: 0,
+            mmap_handle: high.as_raw_fd(),
+        };
+        vmm.add_mem_region(&region).unwrap();
+        vmm.get_features().unwrap();
+        host.stall(Some("a"));
+        let chain = [
+            (header_address(0, 0), 16, NEXT, 1),
+            (MEMORY_BYTES + data, 512, WRITABLE | NEXT, 2),
+            (MEMORY_BYTES + status, 1, WRITABLE, 0),
+        ];
+        guest.offer(0, 0, &chain);
+        guest.submit(0, 3, IN, 0, &[(MEMORY_BYTES + 1024, 512, WRITABLE)]);
+        wait_until("the host has both", || host.waiting() == 2);
+        high.set_len(4096).unwrap();
+        host.stall(None);
+        wait_until("the VMM is hung up on", || vmm.get_features().is_err());
+        assert_eq!(guest.completed(0), 0);
+    }
 }
 
 /// Its rings have had no request, so the blank memory that replaces them has the same indexes.

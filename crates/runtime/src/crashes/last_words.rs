@@ -114,3 +114,27 @@ impl Listener {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tandem_mapping::{Fuse, Mapping};
+
+    use super::*;
+
+    /// Flash in memory is mapped before the run begins, so the mappings' handler is the older one.
+    #[test]
+    fn a_mapped_file_that_shrinks_is_no_crash() {
+        let (file, words) =
+            (tempfile::tempfile().unwrap(), tempfile::NamedTempFile::new().unwrap());
+        file.set_len(4096).unwrap();
+        let mapping = Mapping::new(file.try_clone().unwrap(), 0, 4096, &Fuse::default()).unwrap();
+        let in_flight = InFlight::default();
+        listen(words.path(), &in_flight).unwrap();
+        file.set_len(0).unwrap();
+        // SAFETY: it is mapped, and guarded.
+        unsafe { mapping.region().as_ptr().write_volatile(1) };
+        assert!(mapping.fuse().is_blown());
+        assert!(in_flight.0.try_lock().is_ok(), "the next request to an array would wait for good");
+        assert!(listen(words.path(), &in_flight).unwrap().is_none());
+    }
+}
