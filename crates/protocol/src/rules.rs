@@ -31,6 +31,8 @@ pub enum Rule {
     VoidTicketFirst,
     /// Saved memory is restored on an unshared disk only with its ticket or the operator's word, even if it never had one.
     RestoreNeedsTicket,
+    /// A ticket does not outlast a detach, because anybody may write to a detached disk's volume.
+    DetachEndsTicket,
     /// A guest does not take its disk merely by arriving at a migration's destination.
     DoubtLateArrival,
     /// That also holds for a guest that libvirt has not brought.

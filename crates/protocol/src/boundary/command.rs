@@ -343,7 +343,7 @@ pub enum Refusal {
     SuperblockUnwritable,
     /// The guest that would resume does not have the disk's ticket.
     #[error(
-        "this is not known to be the disk's present guest, and it could overwrite newer data: stop it or discard its saved memory. If it is, see \"A guest may not migrate or be restored\" in the runbook"
+        "this is not known to be the disk's present guest, and it could overwrite newer data: stop it or discard its saved memory. If it is, and nothing has written to the disk or its volume since a save, `tandem disk attach NAME --host HOST --resume` allows the restore: see \"A guest may not migrate or be restored\" in the runbook"
     )]
     NotPresentGuest,
     /// The disk has never had a ticket, and the guest does not have its count of forces.

@@ -246,6 +246,11 @@ impl Entry {
             && self.migration.is_some_and(|it| !self.tickets.is_vouched_for(it.generation))
     }
 
+    /// Whether the disk is detached, so that its volume may be written to unseen. Its next attach voids its ticket.
+    pub(super) fn has_outlived_tickets(&self) -> bool {
+        self.attachment.is_none() && holds(Rule::DetachEndsTicket)
+    }
+
     /// Whether a guest may be restored from saved memory, on the host that has the disk.
     pub fn may_be_restored(&self, last: LastRun) -> Result<(), Refusal> {
         self.may_resume(last, Some(self.attachment.map_or(Generation::NONE, |it| it.generation)))
@@ -260,7 +265,7 @@ impl Entry {
             self.attachment.iter().chain(&intent).any(|it| it.generation == run.generation)
         };
         let mut runs = tickets.valid().into_iter().chain(tickets.next.filter(is_live));
-        let own = runs.find(|run| Some(run.ticket) == last.ticket);
+        let own = runs.find(|run| Some(run.ticket) == last.ticket && !self.has_outlived_tickets());
         // A saved guest's disk may be moved for it, but a running guest has lost a disk that has moved.
         let is_migration =
             generation.is_none_or(|it| self.migration.is_some_and(|to| to.generation == it));

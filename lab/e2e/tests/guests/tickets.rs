@@ -602,6 +602,22 @@ fn drop_identities(host: &Libvirtd) -> Result<()> {
 }
 
 #[test]
+fn a_guest_whose_disk_was_detached_is_restored_only_if_vouched_for() -> Result<()> {
+    let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
+    h1.virsh("start example")?;
+    h1.expect_work()?;
+    h1.virsh("managedsave example")?;
+    cluster.run(&["disk", "detach", DISK])?;
+    expect_refusal(h1.virsh("start example"))?;
+    cluster.attach(DISK, "h1")?;
+    expect_refusal(h1.virsh("start example"))?;
+    cluster.run(&["disk", "attach", DISK, "--host", "h1", "--resume"])?;
+    h1.virsh("start example")?;
+    ensure!(h1.virsh("domstate --reason example")?.contains("restored"));
+    h1.expect_work()
+}
+
+#[test]
 fn a_guest_of_an_earlier_hook_is_not_restored_on_a_new_disk_of_the_same_name() -> Result<()> {
     let Scene { h1, cluster, .. } = &Scene::new(VHOST_USER_EXAMPLE)?;
     h1.virsh("start example --paused")?;

@@ -149,6 +149,8 @@ needed! {
         VoidTicketFirst, a_tool_writes_while_a_guest_is_saved => OneOwner;
     a_guest_without_a_ticket_is_restored_over_anothers_write:
         RestoreNeedsTicket, a_tool_writes_to_a_disk_that_never_had_a_ticket => OneOwner;
+    a_saved_guest_is_restored_on_a_volume_that_anybody_could_change:
+        DetachEndsTicket, a_saved_guests_disk_is_detached => OneOwner;
     a_guest_from_a_failed_switch_over_takes_the_disk:
         DoubtLateArrival, the_source_resumes_after_a_cut_at_the_switch_over => OneOwner;
     a_stale_copy_takes_the_disk_on_an_answer_that_is_out_of_date:

@@ -72,6 +72,23 @@ pub fn a_tool_writes_to_a_disk_that_never_had_a_ticket(seed: u64) -> Verdict {
     Ok(())
 }
 
+/// The hook asks before it attaches the disk, and again once QEMU has started.
+pub fn a_saved_guests_disk_is_detached(seed: u64) -> Verdict {
+    let mut world = booted(seed)?;
+    set_qemu(&mut world, HOME, None)?;
+    world.require(HOME, Command::Detach { disk: DISK, force: false })?;
+    let last = LastRun { ticket: Some(Ticket(1)), ..LastRun::default() };
+    let passes_early = world.entry(DISK).may_be_restored(last).is_ok();
+    world.attach(HOME, DISK)?;
+    if start(&mut world, HOME, 2, 1)? || passes_early {
+        let detail = "a guest has resumed although its volume was a plain image meanwhile".into();
+        return Err(Violation { promise: Promise::OneOwner, detail });
+    }
+    world.require(HOME, Command::Resumption(DISK, Resumption::Vouch { from: None }))?;
+    assert!(start(&mut world, HOME, 3, 1)?);
+    Ok(())
+}
+
 /// A migration's destination is cut off for 30 s. Its guest's first write comes at the start of that, or after it.
 fn cut_at_the_switch_over(seed: u64) -> Verdict<(World, tandem_protocol::GuestId)> {
     let mut world = booted(seed)?;
@@ -417,13 +434,15 @@ fn a_restore_that_no_stamp_shows_ends_a_saved_guests_ticket_and_not_its_successo
     let accept = || Command::AttachRestored { disk: DISK, force: false };
     let mut world = booted(1)?;
     set_qemu(&mut world, HOME, None)?;
-    world.require(HOME, Command::Detach { disk: DISK, force: false })?;
-    world.require(HOME, accept())?;
-    assert!(!start(&mut world, HOME, 2, 1)?);
+    let serve = world.move_with_group(DISK, AWAY, false).expect("it is attached elsewhere");
+    world.require(AWAY, serve)?;
+    assert_eq!(world.entry(DISK).tickets.present(), Some(Ticket(1)));
+    world.require(AWAY, accept())?;
+    assert!(!start(&mut world, AWAY, 2, 1)?);
 
-    assert!(start(&mut world, HOME, 1, 0)?);
-    world.require(HOME, accept())?;
-    assert!(start(&mut world, HOME, 3, 1)?);
+    assert!(start(&mut world, AWAY, 1, 0)?);
+    world.require(AWAY, accept())?;
+    assert!(start(&mut world, AWAY, 3, 1)?);
     Ok(())
 }
 
