@@ -1,6 +1,8 @@
 //! The Debian package's scripts, called as dpkg calls them. `make packages` tries real machines.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::process::Command;
 
 use anyhow::Result;
@@ -9,6 +11,9 @@ use tandem_cluster::harness::run_tool;
 const POSTINST: &str = include_str!("../../../packaging/debian/tandem.postinst");
 const PRERM: &str = include_str!("../../../packaging/debian/tandem.prerm");
 const POSTRM: &str = include_str!("../../../packaging/debian/postrm");
+const HOOK: &str = include_str!("../../../packaging/libvirt/hook");
+/// The part of release 0.6.0's hook that matters here.
+const OLD_HOOK: &str = "#!/bin/sh\nexec tandem libvirt-hook -- \"$@\"\n";
 const LINK: &str = "etc/systemd/system/multi-user.target.wants/tandem-host.service";
 /// They keep the scripts from changing this machine.
 const STAND_INS: &str = r#"
@@ -18,19 +23,21 @@ const STAND_INS: &str = r#"
     systemctl() { case " $* " in *" enable "*) touch "$LINK" ;; *" disable "*) rm -f "$LINK" ;; esac; }
 "#;
 
+fn call_in(root: &Path, package: &str, script: &str, args: &[&str]) -> Result<String> {
+    let script = script.replace(" /etc/", " etc/").replace(" /run/", " run/");
+    let mut shell = Command::new("bash");
+    shell.args(["-c", &format!("{STAND_INS}{script}"), "script"]).args(args);
+    shell.current_dir(root).env("LINK", LINK).env("DPKG_MAINTSCRIPT_PACKAGE", package);
+    run_tool(&mut shell)
+}
+
 #[test]
 fn a_removal_keeps_whether_the_daemon_starts_at_boot_and_a_purge_forgets_it() -> Result<()> {
     let root = tempfile::tempdir()?;
     let link = root.path().join(LINK);
     fs::create_dir_all(link.parent().expect("it is in a folder"))?;
     fs::create_dir_all(root.path().join("run/systemd/system"))?;
-    let call = |package: &str, script: &str, args: &[&str]| {
-        let script = script.replace(" /etc/", " etc/").replace(" /run/", " run/");
-        let mut shell = Command::new("bash");
-        shell.args(["-c", &format!("{STAND_INS}{script}"), "script"]).args(args);
-        shell.current_dir(&root).env("LINK", LINK).env("DPKG_MAINTSCRIPT_PACKAGE", package);
-        run_tool(&mut shell)
-    };
+    let call = |package, script, args: &[&str]| call_in(root.path(), package, script, args);
     let reinstall = || {
         call("tandem", PRERM, &["remove"])?;
         call("tandem", POSTRM, &["remove"])?;
@@ -56,4 +63,43 @@ fn the_daemons_unit_makes_no_folder_read_only() {
     for setting in ["ProtectSystem=", "ReadOnlyPaths=", "DynamicUser="] {
         assert!(!unit.lines().any(|it| it.starts_with(setting)), "{setting}");
     }
+}
+
+/// Installs these hooks, and returns the names of those that call the program when libvirt runs them all.
+fn acting_hooks(hooks: &[(&str, &str)], is_configured: bool) -> Result<String> {
+    let root = tempfile::tempdir()?;
+    let install = |path: &str, text: &str| {
+        let path = root.path().join(path);
+        fs::create_dir_all(path.parent().expect("it is in a folder"))?;
+        fs::write(&path, text)?;
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755))
+    };
+    install("bin/tandem", "#!/bin/sh\nprintf '%s ' \"$NAME\"\n")?;
+    for (name, text) in hooks {
+        install(&format!("etc/libvirt/hooks/qemu.d/{name}"), text)?;
+    }
+    if is_configured {
+        call_in(root.path(), "tandem", POSTINST, &["configure", "0.6.0"])?;
+    }
+    let libvirt = r#"for it in "$PWD"/etc/libvirt/hooks/qemu.d/*; do
+        [ ! -x "$it" ] || NAME=${it##*/} PATH=$PWD/bin:$PATH "$it" guest started begin -; done"#;
+    let names = run_tool(Command::new("sh").args(["-ec", libvirt]).current_dir(&root))?;
+    Ok(names.trim().into())
+}
+
+#[test]
+fn exactly_one_hook_acts_whatever_copy_lies_beside_it() -> Result<()> {
+    for suffix in [".dpkg-new", ".dpkg-dist", ".dpkg-old", ".rpmnew", ".rpmsave", "~", ".bak"] {
+        let copy = &format!("tandem{suffix}");
+        for (hook, other, acting) in
+            [(HOOK, HOOK, "tandem"), (OLD_HOOK, HOOK, "tandem"), (HOOK, OLD_HOOK, copy)]
+        {
+            assert_eq!(acting_hooks(&[("tandem", hook), (copy, other)], false)?, acting);
+        }
+    }
+    assert_eq!(acting_hooks(&[("tandem", HOOK), ("tandem.dpkg-old", OLD_HOOK)], true)?, "tandem");
+    assert_eq!(acting_hooks(&[("tandem", HOOK), ("tandem-own", "#!/bin/sh\n")], false)?, "tandem");
+    let renamed = [("50-tandem", HOOK), ("tandem.dpkg-dist", HOOK)];
+    assert_eq!(acting_hooks(&renamed, false)?, "50-tandem");
+    Ok(())
 }

@@ -35,7 +35,21 @@ fn virsh(args: &[&str]) -> Option<Result<String, String>> {
 }
 
 pub fn has_hook() -> bool {
-    std::fs::metadata(HOOK).is_ok_and(|it| it.permissions().mode() & 0o100 != 0)
+    is_executable(Path::new(HOOK))
+}
+
+fn is_executable(path: &Path) -> bool {
+    std::fs::metadata(path).is_ok_and(|it| it.permissions().mode() & 0o100 != 0)
+}
+
+/// Two hooks from release 0.6.0 would both act, and no guest could start.
+fn copies_of(hook: &str) -> Vec<Finding> {
+    let files = Path::new(hook).parent().and_then(|it| it.read_dir().ok()).into_iter().flatten();
+    let names = files.filter_map(|it| it.ok()?.path().into_os_string().into_string().ok());
+    let copies =
+        names.filter(|it| it != hook && it.starts_with(hook) && is_executable(it.as_ref()));
+    let advice = "if it is a copy of the hook, move it out of that folder";
+    copies.map(|it| warning(format!("libvirt also runs {it}"), advice)).collect()
 }
 
 fn libvirt_version() -> Option<Version> {
@@ -81,6 +95,7 @@ pub fn libvirt(Subject { section, .. }: &Subject) -> Vec<Finding> {
         let found = format!("{HOOK} is missing or not executable, so disks do not follow guests");
         findings.push(warning(found, "reinstall the package, and restart libvirtd"));
     }
+    findings.extend(copies_of(HOOK));
     findings.extend(unreadable_logs(&log_dir()));
     let dir = &section.socket_dir;
     match virsh(&["capabilities"]) {
@@ -178,6 +193,22 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         assert!(unreadable_logs(dir.path()).is_none());
         assert!(unreadable_logs(&dir.path().join("qemu")).is_some());
+    }
+
+    #[test]
+    fn only_an_executable_copy_of_the_hook_is_reported() {
+        let dir = tempfile::tempdir().unwrap();
+        let hook = format!("{}/tandem", dir.path().display());
+        for (name, mode, copies) in [
+            ("tandem", 0o755, 0),
+            ("other", 0o755, 0),
+            ("tandem.old", 0o644, 0),
+            ("tandem~", 0o755, 1),
+        ] {
+            let file = std::fs::File::create(dir.path().join(name)).unwrap();
+            file.set_permissions(PermissionsExt::from_mode(mode)).unwrap();
+            assert_eq!(copies_of(&hook).len(), copies, "{name}");
+        }
     }
 
     #[test]
