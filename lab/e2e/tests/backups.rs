@@ -4,7 +4,8 @@ mod idle_qemu;
 
 use std::collections::BTreeSet;
 use std::net::{Shutdown, TcpListener, TcpStream};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::mpsc;
@@ -361,6 +362,39 @@ fn other_users_cannot_read_a_backup() -> Result<()> {
     for path in image.ancestors().take(2) {
         assert_eq!(fs::metadata(path)?.mode() & 0o007, 0, "{path:?}");
     }
+    Ok(())
+}
+
+#[test]
+fn a_guests_qemu_can_neither_read_backups_nor_lock_their_folder() -> Result<()> {
+    let (cluster, sockets_group, other_group) = (cluster()?, 64999, 64998);
+    let (folder, open) = (cluster.dir().join("backups"), || fs::Permissions::from_mode(0o755));
+    Disk::full(&cluster, "vm", 1)?;
+    fs::set_permissions(cluster.dir(), open())?;
+    chown(cluster.dir().join("sockets/h1"), None, Some(sockets_group))?;
+    // Nobody can lock what they cannot open.
+    let opens = |group: u32, path: &Path| {
+        let mut shell = Command::new("sh");
+        run_tool(shell.args(["-c", r#": <"$0""#]).arg(path).uid(64055).gid(group)).is_ok()
+    };
+    let back_up_as = |group: u32| {
+        let report = run_tool(backup(&cluster, &["vm"])?.gid(group))?;
+        image(&serde_json::from_str::<Value>(&report)?["disks"]["vm"])
+    };
+    let first = back_up_as(sockets_group)?;
+    let paths = [&folder, &folder.join(".lock"), &first];
+    assert!(!paths.iter().any(|it| opens(sockets_group, it)));
+
+    // Release 0.6.0 leaves these open. The folder itself may have any group.
+    for path in first.ancestors().skip(1).take(2) {
+        fs::set_permissions(path, open())?;
+    }
+    chown(&folder, None, Some(other_group))?;
+    assert!(opens(sockets_group, &folder) && opens(sockets_group, &first));
+    let second = back_up_as(sockets_group)?;
+    assert!(!paths.iter().chain([&&second]).any(|it| opens(sockets_group, it)));
+    let third = back_up_as(other_group)?;
+    assert!(opens(other_group, &folder) && opens(other_group, &third));
     Ok(())
 }
 

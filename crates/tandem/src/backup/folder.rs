@@ -10,12 +10,13 @@
 //! order, and an image rests only on the run just before its own. So nothing from a full run on needs an earlier one.
 
 use std::collections::BTreeSet;
-use std::fs::{self, DirBuilder, File, Permissions, TryLockError};
+use std::fs::{self, DirBuilder, File, Metadata, Permissions, TryLockError};
 use std::io;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use tandem_admin::Config;
 use tandem_protocol::JobName;
 
 const PREFIX: &str = "backup-";
@@ -25,6 +26,8 @@ const IMAGE: &str = ".qcow2";
 /// that, because `qemu-img` deletes a file that it has failed to format.
 const CHECKPOINT: &str = ".checkpoint";
 const LOCK: &str = ".lock";
+/// The group's bits in a mode.
+const GROUP: u32 = 0o070;
 
 pub struct Folder {
     path: PathBuf,
@@ -32,6 +35,7 @@ pub struct Folder {
     directory: File,
     /// NFS passes the lock of a regular file on to its server, if the file is open for writing.
     lock: File,
+    socket_dirs: BTreeSet<PathBuf>,
 }
 
 /// A run that has not finished.
@@ -41,19 +45,40 @@ pub struct Run {
 }
 
 impl Folder {
-    pub fn open(path: &Path) -> io::Result<Self> {
+    pub fn open(path: &Path, config: &Config) -> io::Result<Self> {
+        let socket_dirs = config.hosts.values().map(|it| it.socket_dir.clone()).collect();
         let absolute = std::path::absolute(path)?;
         let new = Vec::from_iter(absolute.ancestors().take_while(|it| !it.exists()));
         fs::create_dir_all(path)?;
         new.iter().filter_map(|it| it.parent()).try_for_each(|it| File::open(it)?.sync_all())?;
+        let directory = File::open(path)?;
+        // Whoever can open the folder can lock it. The rights of one that was made for others to write to stay.
+        withhold(&directory, |it| {
+            let is_shared_with = |writers| new.is_empty() && it.mode() & writers != 0;
+            let is_guests = has_guests_group(it, &socket_dirs) && !is_shared_with(0o020);
+            (if is_guests { GROUP } else { 0 }) | if is_shared_with(0o002) { 0 } else { 0o006 }
+        })?;
         let lock = File::options()
             .append(true)
             .create(true)
+            .mode(0o600)
             .custom_flags(libc::O_NOFOLLOW)
             .open(path.join(LOCK))?;
         // Users of one group may take turns, whatever the umask is. Only the file's owner can do this.
-        let _ = lock.set_permissions(Permissions::from_mode(0o660));
-        Ok(Self { path: path.canonicalize()?, directory: File::open(path)?, lock })
+        let mode = if has_guests_group(&lock.metadata()?, &socket_dirs) { 0o600 } else { 0o660 };
+        let _ = lock.set_permissions(Permissions::from_mode(mode));
+        let folder = Self { path: path.canonicalize()?, directory, lock, socket_dirs };
+        // Release 0.6.0 has left its runs open. Another user's run may be out of reach, and a live one may go.
+        for name in names_in(path, "")?.iter().filter(|it| it.starts_with(PREFIX)) {
+            let _ = folder.keep_from_guests(&path.join(name));
+        }
+        Ok(folder)
+    }
+
+    fn keep_from_guests(&self, run: &Path) -> io::Result<()> {
+        let flags = libc::O_DIRECTORY | libc::O_NOFOLLOW;
+        let run = File::options().read(true).custom_flags(flags).open(run)?;
+        withhold(&run, |it| if has_guests_group(it, &self.socket_dirs) { GROUP } else { 0 })
     }
 
     /// Returns whether this process now has the folder to itself, which the other methods need.
@@ -109,6 +134,7 @@ impl Folder {
         let run = self.partial(job_after(self.last_run()?, SystemTime::now()));
         // An image is all of a guest's data. `qemu-img` keeps the mode of a file that exists.
         DirBuilder::new().mode(0o750).create(&run.path)?;
+        self.keep_from_guests(&run.path)?;
         let create = |path| File::options().write(true).create_new(true).mode(0o640).open(path);
         let mut files = disks.iter().flat_map(|disk| [run.checkpoint_note(disk), run.image(disk)]);
         files.try_for_each(|path| create(path).map(drop))?;
@@ -147,6 +173,21 @@ impl Run {
     pub fn discard(&self) -> io::Result<()> {
         fs::remove_dir_all(&self.path)
     }
+}
+
+/// Whether a file's group is that of a `socket_dir`. Every guest's QEMU is in that group.
+fn has_guests_group(file: &Metadata, socket_dirs: &BTreeSet<PathBuf>) -> bool {
+    socket_dirs.iter().any(|dir| dir.metadata().is_ok_and(|it| it.gid() == file.gid()))
+}
+
+/// Clears some bits of a file's mode, if this user may and the file system has modes.
+fn withhold(file: &File, bits: impl FnOnce(&Metadata) -> u32) -> io::Result<()> {
+    let found = file.metadata()?;
+    let mode = found.mode() & !bits(&found);
+    if mode != found.mode() {
+        let _ = file.set_permissions(Permissions::from_mode(mode));
+    }
+    Ok(())
 }
 
 /// Whether `tandem backup` has made up this name, for any folder.

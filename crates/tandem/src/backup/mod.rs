@@ -124,9 +124,11 @@ fn verify(global: &Global, image: &Path) -> Result<()> {
 
 fn back_up(global: &Global, args: Args, to: PathBuf) -> Result<()> {
     let progress = watch::Sender::default();
-    let checkpoints = Checkpoints::new(global.load_config()?, progress.clone())?;
+    let config = global.load_config()?;
+    let checkpoints = Checkpoints::new(config.clone(), progress.clone())?;
     copy::check_tools()?;
-    let folder = Folder::open(&to).with_context(|| format!("cannot use {}", to.display()))?;
+    let folder =
+        Folder::open(&to, &config).with_context(|| format!("cannot use {}", to.display()))?;
     let backup = Backup { args, to, checkpoints, folder, progress };
     let report = block_on(backup.run(global))??;
     global.print(&report, |report| {
