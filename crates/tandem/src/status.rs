@@ -22,7 +22,7 @@ pub struct Args {
     /// Exit with 1 if there is a warning, 2 if something is critical, and 3 if nothing can be known
     #[arg(long)]
     pub check: bool,
-    /// With --check: do not fail for slow flash, links or arrays, or for a full cache
+    /// With --check: do not fail for slow flash, links or arrays, a full cache, or a drive that a power cut can harm
     #[arg(long, requires = "check")]
     ignore_slowness: bool,
 }

@@ -540,6 +540,9 @@ fn a_drive_with_large_physical_sectors_is_not_formatted_and_is_reported_if_in_us
     wait_until("the warning", || {
         cluster.run(&["status"]).is_ok_and(|it| it.contains("[drive-unprotected]"))
     })?;
+    // This is how an upgrade waits for each host.
+    wait_for("a sound cluster", || cluster.run(&["status", "--check", "--ignore-slowness"]))?;
+    ensure!(cluster.run(&["status", "--check"]).is_err());
     let refusal = cluster.refusal(&["host", "drive", "add", "h1", &new])?;
     ensure!(refusal.contains("16384 bytes"), "{refusal}");
     ensure!(fs::read(&new)?.iter().all(|byte| *byte == 0));
