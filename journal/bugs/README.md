@@ -566,6 +566,11 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [restart-forgets-a-writer-behind-a-fork.md](restart-forgets-a-writer-behind-a-fork.md): A restart forgot a writer that was behind a forking proxy, or out of sight.
 - [forked-writer-leaves-two-places.md](forked-writer-leaves-two-places.md): A forked writer left two places.
 - [shrunk-memory-passes-for-a-crash.md](shrunk-memory-passes-for-a-crash.md): A VMM that shrank its memory hung its host.
+- [shrunk-memory-gives-a-read-no-data.md](shrunk-memory-gives-a-read-no-data.md): A read was answered without its data after a VMM had lost a page.
+- [saved-guest-resumes-on-an-edited-volume.md](saved-guest-resumes-on-an-edited-volume.md): A saved guest resumed on a volume that had been edited.
+- [dpkgs-copy-of-the-hook-stops-every-start.md](dpkgs-copy-of-the-hook-stops-every-start.md): dpkg's copy of the hook stopped every start.
+- [qemus-user-reads-and-stops-backups.md](qemus-user-reads-and-stops-backups.md): QEMU's user could read and stop other guests' backups.
+- [upgrade-waits-for-an-unprotected-drive.md](upgrade-waits-for-an-unprotected-drive.md): An upgrade's loop waited for good on an unprotected drive.
 - [slow-array-holds-up-another.md](slow-array-holds-up-another.md): One array's slow volumes held up a drain to another.
 - [small-reads-overtake-a-large-one.md](small-reads-overtake-a-large-one.md): Tools' reads kept a guest's large read out.
 - [window-feeds-itself.md](window-feeds-itself.md): The window of small writes fed itself.
