@@ -38,7 +38,7 @@ A shared disk has many guests, so it stays on each group's list, by its id. The 
 | Go by the guest's UUID. | A backup names a group, a QEMU need not have a UUID, and names must be unique already. |
 | Go by the ticket. | Only the hook gives one, and a fail-over voids it. |
 
-It costs one write of etcd when a disk gets another guest, and a few reads whenever a named QEMU opens or closes a disk. The field is at the entry's top level, and no host acts on it, so neither the format nor the wire changes. The keys under `guests/` find a guest's disks.
+It costs one write of etcd when a disk gets another guest, and a few reads whenever a named QEMU opens or closes a disk. The field is at the entry's top level, and no host acts on it, so neither the format nor the wire changes. The keys under `guests/` find a guest's disks. The first version left one behind for each guest that a disk had had, so the entry now keeps the name after a detach, and the key goes with the next guest or with the disk.
 
 ## What is left
 
@@ -48,7 +48,7 @@ If etcd is away from the hot-plug until the host's death, nothing outside that h
 - Have the owner tell its mirrors. That changes the wire, and a takeover would have to collect the name.
 - Fail every backup of a failed-over group while its old host had an attached disk with no known guest. One spare disk would then stop them all after any death.
 
-A QEMU without the hook that is killed within 2 s of an unplug looks like one that was shutting down, so its backups keep that disk. A recovery of etcd keeps each disk's last guest, but not the lists of shared disks.
+A client without a `-name` cannot be told from a tool, so a disk that is given to one with no detach between stays in its stopped guest's backups. A QEMU without the hook that is killed within 2 s of an unplug looks like one that was shutting down, so its backups keep that disk. A recovery of etcd keeps each disk's last guest, but not the lists of shared disks.
 
 ## Tests
 

@@ -261,7 +261,7 @@ impl Registry {
         let key = self.keys().disk(disk.entry.spec.id);
         let era = self.cluster().await?.era()?;
         let mut writes = self.release_unique_keys(&disk.entry.spec);
-        writes.extend(self.end_membership(&disk.entry.spec));
+        writes.extend(self.end_memberships(&disk.entry));
         writes.extend(self.keys_in_index(&disk.entry.spec).map(put_if_absent));
         let tombstone = Entry { era: disk.entry.era.min(era), ..disk.entry.tombstone() };
         writes.extend(self.put_tombstone(&tombstone));

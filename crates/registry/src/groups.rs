@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use etcd_client::{Txn, TxnOp};
 use serde::{Deserialize, Serialize};
 use tandem_log::DiskId;
-use tandem_protocol::{DiskSpec, Entry, Revision};
+use tandem_protocol::{Entry, Revision};
 
 use crate::disks::{put_if_absent, unchanged};
 use crate::keys::{decode, disk_of, encode};
@@ -97,14 +97,30 @@ impl Registry {
         old: Option<&str>,
         new: Option<&str>,
     ) -> Result<()> {
-        while let Some(Disk { mut entry, revision }) =
-            Disk::from_stored(self.get(found.spec.id).await?)
-            && (entry.attachment, entry.last_guest()) == (found.attachment, old)
-            && entry.why_stopped().is_none()
-            && entry.set_last_guest(new)
-            && self.compare_and_swap(revision, &entry).await?.is_err()
+        while let Some(disk) = Disk::from_stored(self.get(found.spec.id).await?)
+            && (disk.entry.attachment, disk.entry.last_guest()) == (found.attachment, old)
+            && disk.entry.why_stopped().is_none()
+            && !self.swap_last_guest(disk, new).await?
         {}
         Ok(())
+    }
+
+    /// Returns whether the disk has that last guest now. A stopped disk's does not change.
+    pub async fn swap_last_guest(&self, disk: Disk, guest: Option<&str>) -> Result<bool> {
+        let mut entry = disk.entry.clone();
+        if !entry.set_last_guest(guest) {
+            return Ok(true);
+        } else if entry.why_stopped().is_some() {
+            return Ok(false);
+        }
+        let swapped = self.compare_and_swap(disk.revision, &entry).await?.is_ok();
+        if let Some(former) =
+            disk.entry.last_guest_ever().filter(|it| swapped && Some(*it) != guest)
+        {
+            // That deletes the former guest's key, which nobody may read again.
+            self.disks_of_guest(former).await?;
+        }
+        Ok(swapped)
     }
 
     /// The shared disks that a group's guest last had.
@@ -176,7 +192,10 @@ impl Registry {
         Ok(self.transact(Txn::new().when(conditions).and_then(writes)).await?.succeeded())
     }
 
-    pub(crate) fn end_membership(&self, spec: &DiskSpec) -> Option<TxnOp> {
-        Some(TxnOp::delete(self.keys().membership(spec.group.as_ref()?, spec.id), None))
+    pub(crate) fn end_memberships(&self, entry: &Entry) -> impl Iterator<Item = TxnOp> {
+        let (keys, spec) = (self.keys(), &entry.spec);
+        let in_group = spec.group.as_ref().map(|it| keys.membership(it, spec.id));
+        let of_guest = entry.last_guest_ever().map(|it| keys.disk_of_guest(it, spec.id));
+        in_group.into_iter().chain(of_guest).map(|key| TxnOp::delete(key, None))
     }
 }

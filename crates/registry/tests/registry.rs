@@ -15,8 +15,8 @@ use tandem_cluster::harness::{Cable, CableFault, FileMode};
 use tandem_log::{ClusterId, DiskId, FlashId, HostId, Seq};
 use tandem_protocol::recovery::{Precondition, Rewrite};
 use tandem_protocol::{
-    DiskSpec, Entry, Era, FORMATS, Haste, Holder, Incarnation, RegistryOp, RegistryReply, Release,
-    Revision, Stored, Versions, Volume, VolumeId,
+    Attachment, DiskSpec, Entry, Era, FORMATS, Generation, Haste, Holder, Incarnation, RegistryOp,
+    RegistryReply, Release, Revision, Stored, Versions, Volume, VolumeId,
 };
 use tandem_registry::{
     BoundPort, Disk, Error, Fleet, HostRecord, Insertion, Label, Registry, Run, Watches,
@@ -1078,4 +1078,35 @@ async fn disks_that_wait_for_a_slow_etcd_are_read_in_one_request() {
         let RegistryReply::Current(stored) = reply else { panic!("disk {id} was not read") };
         assert_eq!((stored.disk, stored.entry.is_some()), (DiskId(id), id == 7));
     }
+}
+
+#[tokio::test]
+async fn a_disk_leaves_no_key_under_the_guests_that_it_has_had() {
+    let etcd = Etcd::start(1);
+    let registry = etcd.registry();
+    let raw = etcd_client::Client::connect([etcd.address(0)], None).await.unwrap();
+    let count_keys = async || {
+        let all = etcd_client::GetOptions::new().with_prefix();
+        let found = raw.kv_client().get("/", Some(all)).await.unwrap();
+        found.kvs().iter().filter(|it| it.key_str().unwrap().contains("/guests/")).count()
+    };
+    let disk = async || registry.find("d1").await.unwrap().unwrap();
+    create(&registry, 1).await;
+    for (guest, generation) in ["alice", "bob", "carol"].into_iter().zip(1..) {
+        let attachment = Attachment { host: host("h1"), generation: Generation(generation) };
+        amend(&registry, 1, |it| {
+            (it.attachment, it.generation) = (Some(attachment), attachment.generation)
+        })
+        .await;
+        assert!(registry.swap_last_guest(disk().await, Some(guest)).await.unwrap());
+        assert_eq!(registry.disks_of_guest(guest).await.unwrap().len(), 1);
+        in_time("the old key to go", async { while count_keys().await != 1 {} }).await;
+        let detach = |it: &mut Entry| {
+            it.attachment = None;
+            it.set_last_guest(None);
+        };
+        amend(&registry, 1, detach).await;
+    }
+    assert!(registry.remove(&disk().await).await.unwrap());
+    assert_eq!(count_keys().await, 0);
 }

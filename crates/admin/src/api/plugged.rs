@@ -9,7 +9,7 @@ use std::time::Duration;
 use tandem_frontend::Qemu;
 use tandem_log::DiskId;
 use tandem_protocol::{Entry, Generation};
-use tandem_registry::{Error, Registry};
+use tandem_registry::{Disk, Error, Registry};
 use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
@@ -180,7 +180,7 @@ async fn take<T: Default>(queue: &watch::Sender<T>, is_empty: fn(&T) -> bool) ->
 /// Returns false if it must be tried again.
 async fn store(registry: Registry, disk: DiskId, seen: Sighting) -> Result<bool, Error> {
     let stored = registry.get(disk).await?;
-    let Some(mut entry) = stored.entry else { return Ok(true) };
+    let Some(entry) = stored.entry else { return Ok(true) };
     let is_attached = entry.attachment.is_some_and(|it| it.generation == seen.generation);
     let is_incoming = entry.migration.is_some_and(|it| it.generation == seen.generation);
     let groups = BTreeSet::from_iter(seen.guests.values());
@@ -201,7 +201,5 @@ async fn store(registry: Registry, disk: DiskId, seen: Sighting) -> Result<bool,
             !is_incoming || entry.last_guest() == Some(group) && !entry.is_last_guest_in_doubt()
         );
     }
-    Ok(!entry.set_last_guest(Some(group))
-        || entry.why_stopped().is_none()
-            && registry.compare_and_swap(stored.revision, &entry).await?.is_ok())
+    registry.swap_last_guest(Disk { entry, revision: stored.revision }, Some(group)).await
 }

@@ -9,9 +9,9 @@ use super::{Attachment, Entry, Generation};
 pub struct LastGuest {
     /// Counts the changes to the other fields, so that a recovery can tell the later of two copies.
     changes: u32,
-    /// The name of its group.
+    /// The name of its group. It stays when the guest gives the disk up, so that its key in the registry can be found.
     name: Option<String>,
-    /// The attachment under which that is known to hold. Release 0.6.0 moves a disk without changing this.
+    /// The attachment under which that is known to hold, if any. Release 0.6.0 moves a disk without changing this.
     generation: Generation,
     /// The group that the disk was in when the guest opened it, unless that was the guest's own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -27,7 +27,14 @@ impl LastGuest {
 impl Entry {
     /// The guest that last had this disk, unless that has given it up or it has been detached since.
     pub fn last_guest(&self) -> Option<&str> {
-        self.attachment.and(self.last_guest.name.as_deref())
+        self.attachment
+            .and(self.last_guest_ever())
+            .filter(|_| self.last_guest.generation != Generation::NONE)
+    }
+
+    /// The same, even if the disk is no longer that guest's.
+    pub fn last_guest_ever(&self) -> Option<&str> {
+        self.last_guest.name.as_deref()
     }
 
     /// Whether an earlier release has attached the disk anew since then, perhaps for another guest.
@@ -46,7 +53,8 @@ impl Entry {
         let generation = name.and(self.attachment).map_or(Generation::NONE, |it| it.generation);
         let changes = self.last_guest.changes;
         let found_in = self.spec.group.clone().filter(|it| name.is_some_and(|name| name != it));
-        let new = LastGuest { changes, name: name.map(Into::into), generation, found_in };
+        let name = name.or(self.last_guest_ever()).map(Into::into);
+        let new = LastGuest { changes, name, generation, found_in };
         let is_change = new != self.last_guest;
         if is_change {
             self.last_guest = LastGuest { changes: changes.saturating_add(1), ..new };
