@@ -35,6 +35,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [flash-file-goes-through-the-page-cache.md](flash-file-goes-through-the-page-cache.md): A flash file was written through the page cache.
 - [flash-in-memory-only-warns.md](flash-in-memory-only-warns.md): Flash in memory drew only a warning.
 - [flash-overwrites-another-users-drive.md](flash-overwrites-another-users-drive.md): The daemon took a drive that held somebody's file system.
+- [encrypted-volume-loses-its-end.md](encrypted-volume-loses-its-end.md): An encrypted volume on Ceph lost its last 2 MB.
 - [flatten-leaves-room-that-a-retype-cuts-off.md](flatten-leaves-room-that-a-retype-cuts-off.md): A flatten left room in an image, which a retype cut off.
 - [forced-attach-spares-destination.md](forced-attach-spares-destination.md): A guest that was forced out took its disk back.
 - [forced-detach-keeps-acknowledging.md](forced-detach-keeps-acknowledging.md): A forced detach served its client until the drain had ended, and one that timed out was dropped.
@@ -75,6 +76,7 @@ and [audits.md](../audits.md) the runs that looked for more. [The last section](
 - [missing-fence-confirms-restored-entry.md](missing-fence-confirms-restored-entry.md): A LUN that showed no fence passed for one that bore a restored entry out.
 - [recovery-misses-resized-journal.md](recovery-misses-resized-journal.md): A recovery could not open a disk whose resize only its volume knew of.
 - [cut-off-add-writes-in-a-larger-disk.md](cut-off-add-writes-in-a-larger-disk.md): A `disk add` that was cut off left a sector in a larger disk's data.
+- [reimage-loses-a-volumes-snapshots.md](reimage-loses-a-volumes-snapshots.md): A reimage on Ceph lost the volume's snapshots.
 - [retype-without-etcd-boots-the-old-copy.md](retype-without-etcd-boots-the-old-copy.md): A retype without etcd booted the old copy.
 - [revert-on-lvm-keeps-later-writes.md](revert-on-lvm-keeps-later-writes.md): A revert on LVM kept later writes.
 - [rollback-past-a-replacement-waits.md](rollback-past-a-replacement-waits.md): Drives that went back past a replacement made a disk wait.

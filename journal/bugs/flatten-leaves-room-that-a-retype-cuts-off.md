@@ -10,6 +10,6 @@
 
 **Cost.** A volume that has such a room must be extended before it can be copied in any way.
 
-**What is left.** By Cinder's code, its own copy of an encrypted volume on Ceph takes no account of the header, with any driver. The driver does not check those volumes' last fraction of a GiB.
+Encrypted volumes [had the same loss](encrypted-volume-loses-its-end.md) with no flatten.
 
-**Tests.** The last three of `integrations/openstack/tests/volume/test_rbd.py`, `a_removal_during_a_flatten…` in `lab/e2e/tests/arrays/ceph.rs`, and the rig's step `back_up_during_a_flatten`.
+**Tests.** The two `test_a_removal_…` and `test_no_copy_cuts_off_a_room…` in `integrations/openstack/tests/volume/test_rbd.py`, `a_removal_during_a_flatten…` in `lab/e2e/tests/arrays/ceph.rs`, and the rig's step `back_up_during_a_flatten`.

@@ -14,11 +14,13 @@ A reimage discards the disk. Doing that first would lose acknowledged writes whe
 The RBD driver calls `delete_volume` at just that point. On LVM, Tandem's driver fetches the image into a file, discards the disk, makes the logical volume anew, and writes the image.
 The first try kept the logical volume. The rig's `rebuild` step then found the old guest's count past the image's end.
 
-## What is left
+## Beside a copy
 
-A reimage still waits for a copy of that volume that is waiting for its drain, and a rebuild then fails as before.
-`test_still_open_a_reimage_waits_for_no_copys_drain` shows the wait, with Cinder's locks and a real cluster, but without Nova.
-The reimage could fail that copy instead. It would then discard the very data that the tenant had asked to have copied first, so the wait stays.
+A reimage still waits for a copy of its volume, since it would otherwise discard the very data that the tenant had asked to have copied first. A reimage from a snapshot on Ceph waits for a drain too. So Nova's driver now begins its time limit only once the volume is no longer `downloading`.
+
+That alone did not help on the rig. The rebuild's own detach broke the snapshot's checkpoint, so the snapshot failed and its data was discarded. The driver therefore first waits for the root volume's snapshots and clones that are `creating` (`compute/rebuilds.py`).
+
+`tests/compute/test_rebuilds.py` and the rig's step `rebuild_while_a_snapshot_drains` test this. The expected failure that asked for no wait in Cinder now asks for that wait.
 
 ## Test
 

@@ -197,6 +197,28 @@ def delete_two_ancestors(_: Server) -> None:
     third.delete()
 
 
+@step()
+def reimage_a_clone_that_has_a_snapshot(_: Server) -> None:
+    parent = Volume(KIND)
+    with parent.attached() as qemu:
+        qemu("write -P 1 500M 4k")
+    volume = parent.child()
+    with volume.attached() as qemu:
+        qemu("write -P 2 600M 4k")
+    snapshot = volume.snapshot()
+    snapshot.settle()
+    volume.ask("os-reimage", image_id=guest_image())
+    volume.settle()
+    with volume.attached() as qemu:
+        qemu("read -P 0 500M 4k", "read -P 0 600M 4k")
+    parent.delete()
+    copy = Volume(KIND, snapshot_id=snapshot.id)
+    with copy.attached() as qemu:
+        qemu("read -P 1 500M 4k", "read -P 2 600M 4k")
+    copy.delete()
+    volume.delete()
+
+
 @step(IS_ON_CEPH)
 def back_up_during_a_flatten(_: Server) -> None:
     parent = Volume(KIND)
@@ -216,6 +238,30 @@ def back_up_during_a_flatten(_: Server) -> None:
     with volume.attached():
         assert volume.disk()["size"] == 1 << 30
     volume.delete()
+
+
+def encrypted_type(back_end: str) -> str:
+    kind = {"name": f"{back_end}-luks", "extra_specs": {"volume_backend_name": back_end}}
+    if made := cinder.post("/types", json={"volume_type": kind}, raise_exc=False):
+        luks = {"provider": "luks", "cipher": "aes-xts-plain64", "key_size": 256}
+        request = {"encryption": {"control_location": "front-end", **luks}}
+        cinder.post(f"/types/{made.json()['volume_type']['id']}/encryption", json=request)
+    return f"{back_end}-luks"
+
+
+@step(KIND == "nbd")
+def still_open_a_restore_damages_an_encrypted_volume(_: Server) -> None:
+    """This passes for as long as Cinder's backup service shifts its data, and cuts it off."""
+    volume = Volume(encrypted_type(KIND))
+    with volume.attached() as qemu:
+        qemu("write -P 1 1020M 4k", "write -P 1 1G 4k")
+    backup = Resource("backup", volume_id=volume.id)
+    backup.settle()
+    restored = Volume(volume["volume_type"], backup_id=backup.id)
+    with restored.attached() as qemu:
+        qemu("read -P 1 252M 4k", "read -P 0 1020M 4k", "read -P 0 1G 4k")
+    cinder.delete(backup.path)
+    restored.delete()
 
 
 @step(KIND == "nbd")
@@ -414,6 +460,23 @@ def rebuild(server: Server) -> None:
     server.settle()
     server.writes()
     assert re.findall(r"FOUND vda \S+ (\d+)", server.console())[-1] == "0"
+
+
+@step(IS_ON_CEPH)
+def rebuild_while_a_snapshot_drains(server: Server) -> None:
+    other = Server(Volume(KIND, 3, imageRef=guest_image()))
+    other.writes()
+    with other.root.slow_array():
+        count, snapshot = other.count(), other.root.snapshot()
+        until(lambda: snapshot["os-extended-snapshot-attributes:progress"] == "captured")
+        other.ask("rebuild", {"imageRef": guest_image()})
+        time.sleep(LONGER_THAN_A_CALL)
+        assert (snapshot["status"], other["status"]) == ("creating", "REBUILD")
+    other.settle()
+    other.writes()
+    assert re.findall(r"FOUND vda \S+ (\d+)", other.console())[-1] == "0"
+    server.check_and_delete(Volume(KIND, 3, snapshot_id=snapshot.id), count)
+    delete(other)
 
 
 def delete(server: Server) -> None:

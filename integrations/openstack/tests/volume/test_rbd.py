@@ -9,6 +9,7 @@ from typing import Any
 
 import pytest
 from cinder import db, objects
+from cinder.image import image_utils
 from cinder.volume import volume_utils
 from cinder.volume.drivers import rbd as cinder_rbd
 from file_cloud import BLOCK, JOURNAL_BYTES, Cloud, Guest
@@ -49,6 +50,10 @@ class Image:
     def read(self, offset: int, length: int) -> bytes:
         with self.path.open("rb") as file:
             return os.pread(file.fileno(), length, offset)
+
+    def write(self, data: bytes, offset: int) -> None:
+        with self.path.open("r+b") as file:
+            os.pwrite(file.fileno(), data, offset)
 
     def copy(self, _: None, name: str) -> None:
         copy_file(self.path, self.folder / f"{name}.raw")
@@ -186,3 +191,35 @@ def test_no_copy_cuts_off_a_room_that_guests_have_had(ceph_cloud: Cloud) -> None
     assert Image(cloud.driver, volume.name).size() == 2 * GIB
     volume.size = 2
     cloud.driver.before_volume_copy(cloud.context, volume, None)
+
+
+def test_no_migration_cuts_off_the_end_of_an_encrypted_volume(ceph_cloud: Cloud) -> None:
+    cloud, driver = ceph_cloud, ceph_cloud.driver
+    driver.header_bytes = HEADER_BYTES
+    volume = used_volume(cloud)
+    volume.encryption_key_id = cloud.server
+    driver.before_volume_copy(cloud.context, volume, None)
+    Image(driver, volume.name).write(b"a", GIB + HEADER_BYTES - 1)
+    with pytest.raises(TandemError, match="extend it to 2 GiB"):
+        driver.before_volume_copy(cloud.context, volume, None)
+    driver.extend_volume(volume, 2)
+    volume.size = 2
+    driver.before_volume_copy(cloud.context, volume, None)
+
+
+def test_a_reimage_keeps_an_image_that_has_snapshots(
+    ceph_cloud: Cloud, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    def fetch(*arguments: Any, **_: object) -> None:
+        Path(arguments[3]).write_bytes(bytes(rbd.CHUNK_BYTES) + b"i")
+
+    cloud, volume = ceph_cloud, used_volume(ceph_cloud)
+    cloud.snapshot(volume)
+    monkeypatch.setattr(image_utils, "fetch_to_raw", fetch)
+    monkeypatch.setattr(image_utils.CONF, "image_conversion_dir", str(tmp_path))
+    monkeypatch.setattr(cloud.driver, "delete_volume", None)
+    monkeypatch.setattr(cloud.driver, "_delete_backup_snaps", lambda _: None)
+    cloud.driver.copy_image_to_volume(cloud.context, volume, None, "image", disable_sparse=True)
+    image = Image(cloud.driver, volume.name)
+    assert image.size() == GIB and not cloud.disk(volume)
+    assert image.read(0, rbd.CHUNK_BYTES + 2) == bytes(rbd.CHUNK_BYTES) + b"i\0"

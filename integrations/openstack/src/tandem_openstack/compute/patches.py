@@ -10,7 +10,7 @@ from nova.virt.libvirt import config, driver, migration
 
 from .. import CAPTURED, CONNECTION_TYPE
 from ..api import Json
-from . import attachments, disks, swaps
+from . import attachments, disks, rebuilds, swaps
 
 LOG = logging.getLogger(__name__)
 
@@ -86,6 +86,8 @@ def apply() -> None:
     manager.ComputeManager._resume_guests_state = _boot_with_host
     manager.ComputeManager._detach_volume = _detach
     manager.ComputeManager._terminate_volume_connections = _disconnect
+    rebuild = manager.ComputeManager._rebuild_volume_backed_instance
+    manager.ComputeManager._rebuild_volume_backed_instance = rebuilds.patiently(rebuild)
     manager.ComputeManager._swap_volume = swaps.storing_early(manager.ComputeManager._swap_volume)
     # Each other way to boot a server where it is calls one of these before it reads its volumes.
     for name in ("_reboot_instance", "_power_on", "_get_rescue_image"):

@@ -4,7 +4,6 @@ Nova first has Cinder detach the old copy and complete the migration. If either 
 `nova-compute` ended meanwhile, the server's next boot would silently have the old copy.
 """
 
-import copy
 import json
 from collections.abc import Callable
 from typing import Any
@@ -12,6 +11,7 @@ from typing import Any
 from nova import objects
 
 from ..api import Json
+from .hooks import with_cinder_calls
 
 
 def storing_early(stock: Callable[..., Any]) -> Callable[..., Any]:
@@ -53,10 +53,8 @@ def storing_early(stock: Callable[..., Any]) -> Callable[..., Any]:
                 store()
             service.volume_api.attachment_delete(context, attachment)
 
-        hooked = copy.copy(service)
-        hooked.volume_api = copy.copy(service.volume_api)
+        hooked = with_cinder_calls(service, attachment_delete=delete_attachment)
         hooked._init_volume_connection = connect
-        hooked.volume_api.attachment_delete = delete_attachment
         swapped = old_id, new_volume, resize_to, new_attachment, is_migration
         return stock(hooked, context, instance, bdm, connector, *swapped)
 

@@ -111,6 +111,10 @@ class Cached(driver.BaseVD):
         """Keeps out whatever the array does to a volume for the sake of another."""
         return contextlib.nullcontext()
 
+    def _check_copy_past_tandem(self, volume: Volume) -> None:
+        """Fails if Cinder's own copy, which has just the size that it lists, would lose data."""
+        self._check_size_past_tandem(volume, volume.size)
+
     def _empty_past_tandem(self, volume: Volume) -> None:
         """Runs before Cinder copies over a volume, for an array where that copy leaves out zeros."""
 
@@ -434,7 +438,7 @@ class Cached(driver.BaseVD):
         self, context: Any, src_vol: Volume, dest_vol: Volume, remote: str | None = None
     ) -> None:
         self._leave_tandem(src_vol)
-        self._check_size_past_tandem(src_vol, src_vol.size)
+        self._check_copy_past_tandem(src_vol)
         self._tandem_earlier_connections[src_vol.id] = records.connection_ids(src_vol)
         super().before_volume_copy(context, src_vol, dest_vol, remote)
 

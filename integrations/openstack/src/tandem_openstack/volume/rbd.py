@@ -8,13 +8,14 @@ import tempfile
 from typing import Any
 
 from cinder import context as contexts
-from cinder.objects.snapshot import Snapshot
+from cinder.image import image_utils
+from cinder.objects.snapshot import Snapshot, SnapshotList
 from cinder.objects.volume import Volume
 from cinder.volume import configuration, volume_types, volume_utils
 from cinder.volume.drivers import rbd
 from oslo_config import cfg
 
-from ..api import Deadline, Json
+from ..api import Deadline, Json, TandemError
 from .cached import GIB, Cached
 from .clones import ClonesFirst
 from .records import users_of
@@ -31,6 +32,7 @@ cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 # A snapshot's `provider_location` is this and the size of the disk, if its volume was one.
 DISK_BYTES = "tandem-disk-bytes:"
+CHUNK_BYTES = 4 << 20
 
 
 class ShortImage:
@@ -148,6 +150,17 @@ class Driver(Cached, WithoutStamps):
         guests_bytes = self._bytes_in_tandem(volume) or image_bytes
         return max(image_bytes // GIB, math.ceil(guests_bytes / GIB))
 
+    def _check_copy_past_tandem(self, volume: Volume) -> None:
+        super()._check_copy_past_tandem(volume)
+        with rbd.RBDVolumeProxy(self, volume.name, read_only=True) as image:
+            excess = image.size() - volume.size * GIB
+            if excess > 0 and image.read(volume.size * GIB, excess).strip(b"\0"):
+                raise TandemError(
+                    "wrong-size",
+                    f"Cinder's copy would lack the last {excess} bytes of encrypted volume "
+                    f"{volume.id}: extend it to {volume.size + 1} GiB, and ask again",
+                )
+
     def _is_short_past_tandem(self, volume: Volume, size: int) -> bool:
         return self._bytes_past_tandem(volume) < size * GIB
 
@@ -166,6 +179,32 @@ class Driver(Cached, WithoutStamps):
             disk_bytes = removed["size"]
             if disk_bytes < self._bytes_past_tandem(volume) < (disk_bytes // GIB + 1) * GIB:
                 self._resize(volume, size=disk_bytes)
+
+    def _copy_image_to_volume(
+        self, context: Any, volume: Volume, *source: Any, encrypted: bool = False, **kwargs: Any
+    ) -> None:
+        """The RBD driver would put the old image in the trash, and the volume's snapshots with it."""
+        if not SnapshotList.get_all_for_volume(contexts.get_admin_context(), volume.id):
+            super()._copy_image_to_volume(context, volume, *source, encrypted=encrypted, **kwargs)
+            return
+        with image_utils.temporary_file() as path:
+            block = self.configuration.volume_dd_blocksize
+            image_utils.fetch_to_raw(context, *source, path, block, size=volume.size)
+            if encrypted:
+                self._encrypt_image(context, volume, os.path.dirname(path), path)
+            self._leave_tandem(volume)  # A discard does not make sure that the owner has let go.
+            self._overwrite_past_tandem(volume, path)
+
+    def _overwrite_past_tandem(self, volume: Volume, path: str) -> None:
+        alone = self._between_flattens(volume.name)
+        with alone, rbd.RBDVolumeProxy(self, volume.name) as image, open(path, "rb") as file:
+            self._delete_backup_snaps(image)
+            image.resize(0)
+            image.resize(max(volume.size * GIB, os.path.getsize(path)))
+            while chunk := file.read(CHUNK_BYTES):
+                if not volume_utils.is_all_zero(chunk):
+                    image.write(chunk, file.tell() - len(chunk))
+            image.flush()
 
     def get_backup_device(self, context: Any, backup: Any) -> Any:
         """Ceph's backup driver reads the volume itself, even if it is offered a clone. It is refused
