@@ -24,3 +24,14 @@ The listed witness also saves the write in `a_drop_lands_late`, which then passe
 ## Cost
 
 Without a standby, an evacuation waits until the array takes a write.
+
+## The same, with the owner away
+
+The tester's second case stayed open through 0.6.0. A clean disk's owner stopped, and so closed the disk. Its mirror was evacuated with success and switched off, and the fail-over then waited for both.
+
+The command skipped every disk that was at rest. But a disk that is closed while attached keeps its holders, and its superblock still names them. It has no caretaker either, so nobody names another.
+
+`host evacuate` now waits for every such disk that lists the host as a holder. It names up to five, with their hosts and the remedy: start that host, or fail it over.
+We could have let a host go while another holder is in service. But a closed entry has no write set, so it does not tell a witness from a holder of spare copies. The cost is that a disk with a standby is waited for too.
+
+Test: `a_mirrors_evacuation_waits_until_its_closed_disk_has_an_owner_again` in `lab/e2e/tests/hosts.rs`. It tries both remedies, and then kills the owner and the evacuated host.

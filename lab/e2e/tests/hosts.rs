@@ -550,6 +550,35 @@ fn a_standby_that_is_restarted_beside_a_dead_owner_strands_nothing() -> Result<(
 }
 
 #[test]
+fn a_mirrors_evacuation_waits_until_its_closed_disk_has_an_owner_again() -> Result<()> {
+    for is_started_again in [true, false] {
+        let builder = Cluster::builder(TANDEM).hosts(4).args(["--racks", "2"]);
+        let cluster = builder.flash_size("32M").up()?;
+        cluster.create_disk("vm", "16M")?;
+        Client::connect(&cluster.attach("vm", "h1")?.nbd, TIMEOUT)?.write(0, &BLOCK)?;
+        let view = cluster.wait_for_disk("vm", "a mirror", |view| view.holders.len() == 2)?;
+        cluster.drain("vm")?;
+        cluster.stop("h1")?;
+        cluster.wait_for_disk("vm", "it to be closed", |view| view.state == "closed")?;
+        let evacuate = ["host", "evacuate", &view.holders[1]];
+        cluster.waits_for(&evacuate, "such as vm on h1")?;
+
+        match is_started_again {
+            true => cluster.start("h1")?,
+            false => drop(cluster.run(&["host", "failover", "h1"])?),
+        }
+        cluster.run(&evacuate)?;
+        let owner = cluster.entry("vm")?.attachment.context("it is detached")?.host.to_string();
+        cluster.kill_together(&[&owner, &view.holders[1]])?;
+        let mut hosts = cluster.hosts().into_iter();
+        let survivor = hosts.find(|it| cluster.is_alive(it)).context("no host is left")?;
+        let mut guest = Client::connect(&cluster.force_attach("vm", &survivor)?.nbd, TIMEOUT)?;
+        assert!(guest.read(0, 4096)? == BLOCK[..]);
+    }
+    Ok(())
+}
+
+#[test]
 fn an_evacuated_host_takes_a_disk_only_by_force_until_it_is_resumed() -> Result<()> {
     let (cluster, _guest) = dirty_cluster()?;
     cluster.create_disk("new", "16M")?;

@@ -55,7 +55,7 @@ impl Operator {
                 disks.into_iter().map(|disk| disk.entry).partition(serves);
             let owners: BTreeSet<_> = held.iter().filter_map(claimant).collect();
             let answers = self.ask_all(owners, ready(None)).await;
-            match still_needed(host, &held, &answers) {
+            match needed_as_witness(host, &held).or_else(|| still_needed(host, &held, &answers)) {
                 Some(progress) => drop(self.progress.send_replace(progress)),
                 None if served.is_empty() => {
                     // It may have roles that a restored etcd lacks. If it is off, others know of them.
@@ -224,6 +224,24 @@ impl Operator {
             }
         }
     }
+}
+
+/// Which disks that were closed while attached need `host`. Their volumes have everything, but a takeover must
+/// hear a host that the superblock names. Any holder may be the last of those, and only an owner can name another.
+fn needed_as_witness(host: HostId, entries: &[Entry]) -> Option<Progress> {
+    const MOST_NAMED: usize = 5;
+    let closed =
+        entries.iter().filter(|it| it.is_at_rest() && it.holders.iter().any(|it| it.host == host));
+    let closed = BTreeSet::from_iter(
+        closed.filter_map(|it| Some(format!("{} on {}", it.spec.name, it.attachment?.host))),
+    );
+    let waiting = format!(
+        "{} closed disk(s) need {host} for a takeover, such as {}: start each one's host, or run \
+         `tandem host failover` for it",
+        closed.len(),
+        Vec::from_iter(closed.iter().take(MOST_NAMED).cloned()).join(", "),
+    );
+    (!closed.is_empty()).then_some(Progress { waiting, ..Progress::default() })
 }
 
 /// Which of these disks still need `host`, or `None` if none does.
