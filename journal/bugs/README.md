@@ -603,6 +603,8 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [failover-drops-a-stopped-guests-plugged-disk.md](failover-drops-a-stopped-guests-plugged-disk.md): Some fail-overs dropped a stopped guest's hot-plugged disk from its backups.
 - [failover-picks-a-host-that-holds-back.md](failover-picks-a-host-that-holds-back.md): A fail-over chose the host that held the disk back.
 - [restore-returns-damaged-data.md](restore-returns-damaged-data.md): A restore returned damaged data with status 0.
+- [shared-disks-list-goes-stale.md](shared-disks-list-goes-stale.md): A guest's backups kept a shared disk that it had unplugged.
+- [recovery-drops-a-guests-shared-disk.md](recovery-drops-a-guests-shared-disk.md): A recovery or an upgrade took a shared disk out of a stopped guest's backups.
 - [regrouped-disk-stays-in-a-former-guests-backups.md](regrouped-disk-stays-in-a-former-guests-backups.md): A disk in another's group stayed in its former guest's backups.
 - [holder-refuses-nothing-for-space.md](holder-refuses-nothing-for-space.md): An evacuation in debt filled a host's flash, and its disks waited for a minute.
 - [migrated-disk-never-gets-its-log-in-debt.md](migrated-disk-never-gets-its-log-in-debt.md): In debt, a migrated disk's host never got its dirty data.

@@ -30,7 +30,7 @@ A backup of a running guest takes what that has open. One of a stopped guest tak
 
 A fail-over places such a disk with its group, and counts its holds. It moves in a swap of its own, because a stopped or unreachable disk must not keep back a guest that can boot without it.
 
-A shared disk has many guests, so it stays on each group's list, by its id. The daemon now keeps that list up too.
+A shared disk has many guests, so at first it stayed on a list for each group. Its entry [now names them too](shared-disks-list-goes-stale.md).
 
 | also weighed | why not |
 | --- | --- |
@@ -48,7 +48,7 @@ If etcd is away from the hot-plug until the host's death, nothing outside that h
 - Have the owner tell its mirrors. That changes the wire, and a takeover would have to collect the name.
 - Fail every backup of a failed-over group while its old host had an attached disk with no known guest. One spare disk would then stop them all after any death.
 
-A client without a `-name` cannot be told from a tool, so a disk that is given to one with no detach between stays in its stopped guest's backups. A QEMU without the hook that is killed within 2 s of an unplug looks like one that was shutting down, so its backups keep that disk. A recovery of etcd keeps each disk's last guest, but not the lists of shared disks.
+A client without a `-name` cannot be told from a tool, so a disk that is given to one with no detach between stays in its stopped guest's backups. A QEMU without the hook that is killed within 2 s of an unplug looks like one that was shutting down, so its backups keep that disk.
 
 ## Tests
 

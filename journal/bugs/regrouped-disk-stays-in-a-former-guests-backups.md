@@ -19,3 +19,5 @@ Leaving out every disk that has another group would have been simpler. But a det
 ## Tests
 
 `a_disk_that_is_given_anothers_group_while_it_is_open_leaves_with_the_guests_stop` in `lab/e2e/tests/plugged_disks.rs`, and the test after it for the used disk.
+
+A tester of clients' records had found that such a disk came back once it had left the other group. That ended when entries came to name their guests, and `a_plugged_disk_that_has_been_in_another_guests_group_does_not_come_back` in `libvirt_hook.rs` holds it.

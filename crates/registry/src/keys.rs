@@ -17,8 +17,7 @@
 //! volume-ids/IDENTITY   NAME; likewise, however the volume's address is spelled
 //! roles/HOST/ID         empty; there whenever the entry concerns HOST, and for a while after
 //! groups/GROUP/ID       empty; there whenever the disk is in GROUP, and for a while after
-//! guests/GROUP/ID       empty; there whenever GROUP's guest is the disk's last, and for a while after
-//! others/GROUP          the shared disks that GROUP's guest last had
+//! guests/GROUP/ID       empty; there whenever the disk names GROUP's guest, and for a while after
 //! index/KIND/LABEL/ID   empty; there for each name, volume and serial number that the disk has had
 //! index/complete        empty; there once the index has every entry
 //! fleet/records/HOST    the host's record
@@ -130,10 +129,6 @@ impl Keys {
 
     pub fn disk_of_guest(&self, group: &str, disk: DiskId) -> String {
         format!("{}{disk}", self.guest(group))
-    }
-
-    pub fn other_disks(&self, group: &str) -> String {
-        format!("{}/others/{group}", self.prefix)
     }
 
     pub fn index(&self, path: &str) -> String {

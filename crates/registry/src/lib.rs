@@ -37,7 +37,7 @@ pub use disks::{Disk, Insertion, Vacancy};
 pub use fleet::FleetNews;
 pub use follow::Watches;
 pub use format::FormatSurvey;
-pub use groups::{MOST_DISKS_IN_GROUP, OtherDisks};
+pub use groups::MOST_DISKS_IN_GROUP;
 pub use hosts::{DriveRecord, Fleet, HostRecord, HostVersion, Member};
 pub use index::Label;
 pub use join::{BoundPort, Run};

@@ -1098,12 +1098,13 @@ async fn a_disk_leaves_no_key_under_the_guests_that_it_has_had() {
             (it.attachment, it.generation) = (Some(attachment), attachment.generation)
         })
         .await;
-        assert!(registry.swap_last_guest(disk().await, Some(guest)).await.unwrap());
+        let name = |it: &mut Entry| it.name_guest(guest, |_| {});
+        assert!(registry.swap_last_guests(disk().await, name).await.unwrap());
         assert_eq!(registry.disks_of_guest(guest).await.unwrap().len(), 1);
         in_time("the old key to go", async { while count_keys().await != 1 {} }).await;
         let detach = |it: &mut Entry| {
             it.attachment = None;
-            it.set_last_guest(None);
+            it.forget_all_guests();
         };
         amend(&registry, 1, detach).await;
     }

@@ -60,10 +60,20 @@ fn hook_with_definition(
     calls: &[&str],
     domain: &str,
 ) -> Result<bool> {
+    hook_of("guest", cluster, host, calls, domain)
+}
+
+fn hook_of(
+    guest: &str,
+    cluster: &Cluster,
+    host: &str,
+    calls: &[&str],
+    domain: &str,
+) -> Result<bool> {
     // It has no key but the host's.
     let config = cluster.unpack_bundle(host)?;
     for call in calls {
-        let mut command = cluster.command(&["libvirt-hook", "guest"]);
+        let mut command = cluster.command(&["libvirt-hook", guest]);
         command
             .args(call.split(' '))
             .arg("-")
@@ -574,6 +584,23 @@ fn covered(cluster: &Cluster) -> Result<Vec<String>> {
 }
 
 #[test]
+fn a_guest_whose_stop_nobody_has_noted_is_refused_beside_a_shared_disk() -> Result<()> {
+    // The hook of release 0.6.0 leaves a ticket, and no guest's name.
+    let cluster = running_guest()?;
+    let tickets = serde_json::from_value(json!({"changes": 2, "present": "void"}))?;
+    wait_for("the entry to be still", || cluster.edit_entry("root", |it| it.tickets = tickets))?;
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    cluster.create_disk("common", "16M")?;
+    cluster.run(&["disk", "set", "common", "--shared"])?;
+    cluster.attach("common", "h1")?;
+    let error = format!("{:#}", covered(&cluster).expect_err("the guest may have that disk"));
+    assert!(error.contains("it is not known whether common"), "{error}");
+    assert!(hook(&cluster, "h1", &END)?);
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    Ok(())
+}
+
+#[test]
 fn a_start_with_another_hosts_printed_address_leaves_the_group_as_it_is() -> Result<()> {
     let cluster = running_guest()?;
     let printed = cluster.attach("data", "h1")?.vhost_user.expect("it has one");
@@ -680,6 +707,18 @@ fn a_stopped_guests_group_lacks_a_plugged_disk_that_another_guest_opens() -> Res
         Ok(())
     })?;
     drop(another);
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    Ok(())
+}
+
+#[test]
+fn a_plugged_disk_that_has_been_in_another_guests_group_does_not_come_back() -> Result<()> {
+    let cluster = stopped_guest_with_plugged_disk()?;
+    let fixed = cluster.dir().join("sockets/h1/plugged.vhost");
+    let domain = with_sockets(&[&fixed]).replace(">guest<", ">another<");
+    assert!(hook_of("another", &cluster, "h1", &[&BOOT[..], &END].concat(), &domain)?);
+    assert_eq!(covered(&cluster)?, ["data", "root"]);
+    cluster.run(&["disk", "set", "plugged", "--group", ""])?;
     assert_eq!(covered(&cluster)?, ["data", "root"]);
     Ok(())
 }

@@ -83,18 +83,37 @@ fn a_plugged_disk_stays_with_its_group_when_its_host_dies() -> Result<()> {
     Ok(())
 }
 
-#[test]
-fn so_does_one_that_is_shared() -> Result<()> {
+fn guest_with_shared_disk() -> Result<(Cluster, KillOnDrop)> {
     let (cluster, mut qemu) = running_guest()?;
     cluster.run(&["disk", "set", "vol", "--shared"])?;
     plug(&mut qemu, &cluster.attach("vol", "h1")?.nbd)?;
-    wait_for("the disk to be listed", || {
-        ensure!(cluster.shared_disks_of("alice")? == ["vol"]);
-        Ok(())
-    })?;
+    wait_for_last_guest(&cluster, Some("alice"))?;
+    Ok((cluster, qemu))
+}
+
+#[test]
+fn so_does_one_that_is_shared() -> Result<()> {
+    let (cluster, qemu) = guest_with_shared_disk()?;
     fail_over(&cluster, qemu)?;
     assert_eq!(covered(&cluster)?, BOTH);
     Ok(())
+}
+
+#[test]
+fn guests_that_share_a_disk_fail_over_to_one_host() -> Result<()> {
+    let (cluster, qemu) = guest_with_shared_disk()?;
+    cluster.create_disk("bobs", "8M")?;
+    cluster.run(&["disk", "set", "bobs", "--group", "bob"])?;
+    let mut bob = qemu_with(Some("bob"), &cluster.attach("bobs", "h1")?.nbd)?;
+    plug(&mut bob, &cluster.attach("vol", "h1")?.nbd)?;
+    wait_for("the disk to name both", || {
+        ensure!(cluster.entry("vol")?.last_guests().eq(["alice", "bob"]));
+        Ok(())
+    })?;
+    drop(bob);
+    fail_over(&cluster, qemu)?;
+    assert_eq!(covered(&cluster)?, BOTH);
+    cluster.run(&["disk", "checkpoint", "--group", "bob", "--job", "b"]).map(drop)
 }
 
 #[test]
@@ -128,11 +147,71 @@ fn a_hot_plug_does_not_wait_for_etcd_and_outlasts_its_loss() -> Result<()> {
     assert_eq!(covered(&cluster)?, BOTH);
     drop(qemu);
 
+    lose_etcd(&cluster)?;
+    assert_eq!(covered(&cluster)?, BOTH);
+    Ok(())
+}
+
+fn lose_etcd(cluster: &Cluster) -> Result<()> {
     cluster.kill("etcd")?;
     cluster.replace_etcd_data(None)?;
     cluster.start("etcd")?;
-    wait_for("the recovery", || cluster.run(&["recover", "--yes"]))?;
+    wait_for("the recovery", || cluster.run(&["recover", "--yes"])).map(drop)
+}
+
+#[test]
+fn a_stopped_guests_shared_disk_outlasts_the_loss_of_etcd() -> Result<()> {
+    let (cluster, qemu) = guest_with_shared_disk()?;
+    drop(qemu);
     assert_eq!(covered(&cluster)?, BOTH);
+    lose_etcd(&cluster)?;
+    assert_eq!(covered(&cluster)?, BOTH);
+    Ok(())
+}
+
+#[test]
+fn a_shared_disk_leaves_the_backups_as_soon_as_it_is_unplugged() -> Result<()> {
+    let (cluster, mut qemu) = guest_with_shared_disk()?;
+    let _nameless = qemu_with(None, &cluster.attach("vol", "h1")?.nbd)?;
+    unplug(&mut qemu)?;
+    assert_eq!(covered(&cluster)?, ["root"]);
+    wait_for_last_guest(&cluster, None)?;
+    drop(qemu);
+    assert_eq!(covered(&cluster)?, ["root"]);
+    Ok(())
+}
+
+#[test]
+fn a_shared_disk_leaves_a_stopped_guests_backups_when_it_is_detached() -> Result<()> {
+    let (cluster, qemu) = guest_with_shared_disk()?;
+    drop(qemu);
+    wait_for("QEMU's exit to be seen", || cluster.run(&["disk", "detach", "vol"]))?;
+    cluster.attach("vol", "h1")?;
+    assert_eq!(covered(&cluster)?, ["root"]);
+    Ok(())
+}
+
+#[test]
+fn a_stopped_guest_that_a_shared_disk_had_no_room_to_name_is_refused() -> Result<()> {
+    let (cluster, mut qemu) = running_guest()?;
+    cluster.run(&["disk", "set", "vol", "--shared"])?;
+    let uri = cluster.attach("vol", "h1")?.nbd;
+    let wait_for_name = |name: &str| {
+        wait_for("the disk to name its guest", || {
+            cluster.entry("vol")?.use_by(name).map(drop).context("it does not")
+        })
+    };
+    for name in (0..32).map(|it| format!("guest-{it}")) {
+        let _other = qemu_with(Some(&name), &uri)?;
+        wait_for_name(&name)?;
+    }
+    plug(&mut qemu, &uri)?;
+    wait_for_name("")?;
+    assert_eq!(covered(&cluster)?, BOTH);
+    drop(qemu);
+    check_refused(&cluster, "it is not known whether vol");
+    lose_etcd(&cluster)?;
+    check_refused(&cluster, "it is not known whether vol");
     Ok(())
 }
 

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::routes::Answer;
 use super::{Daemon, Problem};
-use crate::operations::group_of_qemu;
+use crate::operations::{group_of_qemu, may_be_proxy};
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// A QEMU that starts or stops has only some of its disks open for a moment.
@@ -141,9 +141,8 @@ impl Lookout {
         let is_its = |name: &String| group_of_qemu(name).is_some_and(|it| it == group);
         let (mut runs_here, mut unplugged) = (false, Vec::new());
         for entry in others {
-            // A client without a name may be the guest's proxy.
             let names = self.names_on(&entry).await?;
-            if !names.iter().any(|it| is_its(it) || it.is_empty() && entry.spec.is_shared) {
+            if !names.iter().any(|it| is_its(it) || may_be_proxy(it, group, &entry)) {
                 unplugged.push(entry);
             }
         }
@@ -184,22 +183,20 @@ async fn store(registry: Registry, disk: DiskId, seen: Sighting) -> Result<bool,
     let is_attached = entry.attachment.is_some_and(|it| it.generation == seen.generation);
     let is_incoming = entry.migration.is_some_and(|it| it.generation == seen.generation);
     let groups = BTreeSet::from_iter(seen.guests.values());
-    if entry.spec.is_shared {
-        for group in groups.into_iter().filter(|_| is_attached || is_incoming) {
-            // Nothing would delete the list of a guest that has no group.
-            if !registry.group(group).await?.is_empty() {
-                registry.add_shared_disks(group, std::slice::from_ref(&entry), true).await?;
-            }
-        }
-        return Ok(true);
-    }
-    // Of two guests at once, one is being refused.
-    let [group] = Vec::from_iter(groups)[..] else { return Ok(true) };
-    if !is_attached {
+    match Vec::from_iter(&groups)[..] {
+        _ if entry.spec.is_shared && (is_attached || is_incoming) => {}
+        [_] if is_attached => {}
         // A guest that waits at a destination may never get the disk.
-        return Ok(
-            !is_incoming || entry.last_guest() == Some(group) && !entry.is_last_guest_in_doubt()
-        );
+        [group] if is_incoming => return Ok(entry.is_surely_of(group)),
+        // Of two guests at once, one is being refused.
+        _ => return Ok(true),
     }
-    registry.swap_last_guest(Disk { entry, revision: stored.revision }, Some(group)).await
+    let name_all = |entry: &mut Entry| {
+        let mut is_change = false;
+        for group in groups {
+            is_change |= entry.name_guest(group, |it| it.is_direct = true);
+        }
+        is_change
+    };
+    registry.swap_last_guests(Disk { entry, revision: stored.revision }, name_all).await
 }

@@ -182,7 +182,7 @@ impl Operator {
                     continue;
                 }
                 let alive = self.live_destinations(&groups, dead, &heirs, &fleet, force).await?;
-                let leaders = self.leaders_of(&groups).await;
+                let leaders = Self::leaders_of(&groups);
                 let hosts = choose_hosts(&groups, &leaders, &heirs, &alive, &run.unbound, to);
                 for (group, host) in groups.iter().zip(hosts) {
                     let mut group = group.clone();
@@ -325,24 +325,19 @@ impl Operator {
 
     /// For each of `groups`, the place among them of the one that it should follow, which for most is its own. A
     /// disk that a guest has outside its group goes to the same host, but in a swap of its own: the guest may be
-    /// able to boot without it.
-    async fn leaders_of(&self, groups: &[Vec<&Entry>]) -> Vec<usize> {
+    /// able to boot without it. Guests that share a disk stay together.
+    fn leaders_of(groups: &[Vec<&Entry>]) -> Vec<usize> {
         let named =
             groups.iter().zip(0..).filter_map(|(it, at)| Some((it[0].spec.group.as_deref()?, at)));
         let named = BTreeMap::from_iter(named);
-        let has_shared = groups.iter().any(|it| it[0].spec.is_shared && it[0].spec.group.is_none());
-        // A damaged list fails its own group's backups, and must not stop a fail-over.
-        let list = async |(group, at): (&&str, &usize)| {
-            let listed = self.registry.other_disks(group).await.unwrap_or_default();
-            Vec::from_iter(listed.shared.into_values().map(|disk| (disk, *at)))
-        };
-        let lists = join_all(Vec::from_iter(named.iter().filter(|_| has_shared).map(list))).await;
-        let sharers = BTreeMap::from_iter(lists.into_iter().flatten());
-        let leader = |it: &Entry| match it.spec.group {
-            Some(_) => None,
-            None => sharers.get(&it.spec.id).or_else(|| named.get(it.last_guest()?)).copied(),
-        };
-        groups.iter().zip(0..).map(|(it, at)| leader(it[0]).unwrap_or(at)).collect()
+        let mut leaders = Vec::from_iter(0..groups.len());
+        for (group, at) in groups.iter().zip(0..).filter(|(it, _)| it[0].spec.group.is_none()) {
+            for guest in group[0].last_guests().filter_map(|it| named.get(it)) {
+                let (old, new) = (leaders[at], leaders[*guest]);
+                leaders.iter_mut().filter(|it| **it == old).for_each(|it| *it = new);
+            }
+        }
+        leaders
     }
 
     /// The disks of those groups that their destination has declined, if it says that no guest of theirs is there.

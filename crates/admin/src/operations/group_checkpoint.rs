@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::attachment::ask_the_owner;
 use super::guests_disks::attached_to;
-use super::{CheckpointTerms, Guests, Operator, POLL, group_of_qemu};
+use super::{CheckpointTerms, Guests, Operator, POLL, group_of_qemu, may_be_proxy};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb, new_caller};
 use crate::error::Result;
@@ -25,16 +25,20 @@ impl Operator {
     pub async fn names_in_group(&self, group: &str) -> Result<BTreeSet<String>> {
         loop {
             let members = self.group(group).await?;
-            let others = self.with_retries(|| self.registry.disks_outside(group)).await?;
-            if members.is_empty() {
+            let mut others = self.with_retries(|| self.registry.disks_outside(group)).await?;
+            let is_all = |it: &Entry| it.use_by(group).is_some_and(|it| it.has_only_shared);
+            if members.is_empty() && !others.iter().any(is_all) {
                 // The guest may have another name now, or be gone.
-                let listed = self.with_retries(|| self.registry.other_disks(group)).await?;
-                if listed.had_members || !others.iter().any(|it| it.spec.is_shared) {
-                    return Err(Error::NoSuchGroup(group.to_owned()));
-                }
+                return Err(Error::NoSuchGroup(group.to_owned()));
             }
+            let homes = hosts_of(if members.is_empty() { &others } else { &members });
+            others.extend(self.unaccounted_disks(group, &homes, &members).await?);
             check_one_guest(group, &members)?;
-            match timeout(GUESTS_DISKS_LIMIT, self.names_with_guest(group, &members, &others)).await
+            match timeout(
+                GUESTS_DISKS_LIMIT,
+                self.names_with_guest(group, &homes, &members, &others),
+            )
+            .await
             {
                 Ok(Ok(Some(names))) => return Ok(names),
                 Ok(Ok(None)) => {}
@@ -45,16 +49,40 @@ impl Operator {
         }
     }
 
+    /// The shared disks at `homes` that do not name a group's guest, and that it may have all the same.
+    async fn unaccounted_disks(
+        &self,
+        group: &str,
+        homes: &BTreeSet<HostId>,
+        members: &[Entry],
+    ) -> Result<Vec<Entry>> {
+        // The hook of release 0.6.0 gives a ticket, but names no guest.
+        let is_of_old_hook = members.iter().any(Entry::needs_ticket)
+            && members.iter().all(|it| it.last_guest.is_default());
+        let mut disks = if is_of_old_hook {
+            let hosts = Vec::from_iter(homes.iter().copied());
+            let all = self.believe(|| self.registry.scan(&hosts)).await?;
+            all.into_iter().map(|it| it.entry).filter(|it| it.spec.is_shared).collect()
+        } else {
+            self.with_retries(|| self.registry.crowded_disks()).await?
+        };
+        disks.retain(|it| it.use_by(group).is_none() && it.spec.group.as_deref() != Some(group));
+        disks.retain(|it| attached_to(it).is_some_and(|host| homes.contains(&host)));
+        Ok(disks)
+    }
+
     /// A guest that runs has the disks that it has open. One that does not has those of `others` that no other guest
     /// has opened. Returns `None` if a host cannot tell yet.
     async fn names_with_guest(
         &self,
         group: &str,
+        homes: &BTreeSet<HostId>,
         members: &[Entry],
         others: &[Entry],
     ) -> Result<Option<BTreeSet<String>>> {
-        let homes = hosts_of(if members.is_empty() { others } else { members });
-        let is_at_home = |it: &Entry| !hosts_of(std::slice::from_ref(it)).is_disjoint(&homes);
+        // If no member is attached, the checkpoint says so.
+        let is_at_home =
+            |it: &Entry| homes.is_empty() || !hosts_of(std::slice::from_ref(it)).is_disjoint(homes);
         let near = members.iter().chain(others.iter().filter(|it| is_at_home(it)));
         let mut names = BTreeSet::new();
         for host in BTreeSet::from_iter(near.filter_map(attached_to)) {
@@ -66,24 +94,22 @@ impl Operator {
                 }
             }
         }
-        let is_running = members.iter().any(|it| names.contains(&it.spec.name));
+        let own = if members.is_empty() { others } else { members };
+        let is_running = own.iter().any(|it| names.contains(&it.spec.name));
         for entry @ Entry { spec, .. } in others {
             let host = attached_to(entry).expect("only attached disks count");
-            // A guest may reach a shared disk through a proxy.
-            if spec.is_shared && is_at_home(entry) {
-                names.insert(spec.name.clone());
-            }
-            if is_running || names.contains(&spec.name) {
+            if names.contains(&spec.name) || is_running && !(spec.is_shared && is_at_home(entry)) {
                 continue;
             }
-            let users = match self.guests_at(host, &spec.name).await? {
-                Guests::Named(users) => {
-                    Vec::from_iter(users.iter().filter_map(|it| group_of_qemu(it)))
-                }
+            let clients = match self.guests_at(host, &spec.name).await? {
+                Guests::Named(clients) => clients,
                 Guests::Unknown => Vec::new(),
             };
+            let users = Vec::from_iter(clients.iter().filter_map(|it| group_of_qemu(it)));
             let is_open = users.iter().any(|it| it == group);
-            if !is_open && !users.is_empty() && !spec.is_shared {
+            let is_unplugged =
+                is_running && !clients.iter().any(|it| may_be_proxy(it, group, entry));
+            if !is_open && (is_unplugged || !users.is_empty() && !spec.is_shared) {
                 continue;
             }
             let name = &spec.name;
@@ -91,9 +117,9 @@ impl Operator {
                 format!(
                     "the guest last had {name}, which is on {host}, apart from its other disks: bring them to one host"
                 )
-            } else if !is_open && (entry.last_guest().is_none() || entry.is_last_guest_in_doubt()) {
+            } else if !is_open && !entry.is_surely_of(group) {
                 format!(
-                    "it is not known whether {name} is still the guest's: if it is, run `tandem disk set {name} --group {group}`"
+                    "it is not known whether {name} is the guest's: start the guest once, or, if it is, run `tandem disk set {name} --group {group}`"
                 )
             } else {
                 names.insert(name.clone());

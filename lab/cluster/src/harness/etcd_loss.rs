@@ -45,14 +45,6 @@ impl Cluster {
         Ok(runtime.block_on(registry.find(name))?.context("there is no such disk")?.entry)
     }
 
-    /// The shared disks that etcd lists for a group's guest.
-    pub fn shared_disks_of(&self, group: &str) -> Result<Vec<String>> {
-        let config = Config::load(&self.config_path())?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        let registry = config.registry(config.credentials(Role::Admin)?);
-        Ok(runtime.block_on(registry.other_disks(group))?.shared.into_keys().collect())
-    }
-
     /// Changes the entry of a disk that no host has had yet, to one that no command would make.
     pub fn edit_entry(&self, name: &str, change: impl FnOnce(&mut Entry)) -> Result<()> {
         let config = Config::load(&self.config_path())?;
