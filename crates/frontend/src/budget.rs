@@ -6,7 +6,8 @@
 //! Reads have no window, because misses would fill it and keep hits out.
 //!
 //! Each [`Class`] of request is counted apart, so that none can use up another's room. Room is kept for
-//! the request that has waited longest, so that smaller ones cannot overtake it for ever.
+//! the request that has waited longest, so that smaller ones cannot overtake it for ever. That lasts
+//! only while it asks in every turn, and while the room will come free even if no [`Stall`] ever ends.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -73,6 +74,17 @@ impl Class {
     }
 }
 
+/// What a connection holds until some client does something, which may be never.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Stall {
+    #[default]
+    None,
+    /// The room of one request, whose data has not all come.
+    Request(Class, u64),
+    /// All that it has, or will get.
+    Connection,
+}
+
 /// Bytes of each class.
 #[derive(Debug, Default)]
 struct Tally([Cell<u64>; Class::ALL.len()]);
@@ -120,6 +132,7 @@ impl Queue {
 pub struct HostBudget {
     limit_bytes: u64,
     held: Rc<Tally>,
+    stalled: Rc<Tally>,
     /// The requests for which only the host lacks room.
     queue: Rc<Queue>,
     last_place: Rc<Cell<u64>>,
@@ -133,6 +146,7 @@ impl HostBudget {
         Self {
             limit_bytes: HOST_LIMIT_BYTES / shards as u64,
             held: Rc::default(),
+            stalled: Rc::default(),
             queue: Rc::default(),
             last_place: Rc::default(),
             now: Rc::default(),
@@ -144,10 +158,11 @@ impl HostBudget {
     }
 
     pub fn open_disk(&self) -> DiskBudget {
-        let (held, queues, window, orphan_writes, connections) = Default::default();
+        let (held, stalled, queues, window, orphan_writes, connections) = Default::default();
         DiskBudget(Rc::new(DiskAccount {
             host: self.clone(),
             held,
+            stalled,
             queues,
             window,
             orphan_writes,
@@ -161,6 +176,7 @@ impl HostBudget {
 struct DiskAccount {
     host: HostBudget,
     held: Tally,
+    stalled: Tally,
     queues: [Queue; Class::ALL.len()],
     window: Tally,
     /// Unanswered writes whose connection has gone.
@@ -172,11 +188,21 @@ struct DiskAccount {
 impl DiskAccount {
     /// Some of the disk's room and of the host's is `kept` for others.
     fn has_room_for(&self, class: Class, bytes: u64, kept: [u64; 2]) -> bool {
-        let wanted_bytes = self.held.get(class) + kept[0] + bytes;
+        self.fits(class, bytes, [self.held.get(class) + kept[0], self.host.held.total() + kept[1]])
+    }
+
+    /// Whether the room comes free without the help of any client.
+    fn will_have_room_for(&self, class: Class, bytes: u64) -> bool {
+        self.fits(class, bytes, [self.stalled.get(class), self.host.stalled.total()])
+    }
+
+    /// Some of the disk's room and of the host's is `taken`.
+    fn fits(&self, class: Class, bytes: u64, taken: [u64; 2]) -> bool {
+        let wanted_bytes = taken[0] + bytes;
         let reserved = wanted_bytes == bytes || wanted_bytes <= DISK_RESERVE_BYTES;
         reserved
             || (wanted_bytes <= class.disk_limit_bytes()
-                && self.host.held.total() + kept[1] + bytes <= self.host.limit_bytes)
+                && taken[1] + bytes <= self.host.limit_bytes)
     }
 }
 
@@ -186,12 +212,16 @@ pub struct DiskBudget(Rc<DiskAccount>);
 
 impl DiskBudget {
     pub fn open_connection(&self) -> Budget {
-        let (held, places, writes, closed, are_reads_paused) = Default::default();
+        let (held, stall, stalled, places, has_asked, writes, closed, are_reads_paused) =
+            Default::default();
         self.0.connections.update(|count| count + 1);
         Budget(Rc::new(Account {
             disk: Rc::clone(&self.0),
             held,
+            stall,
+            stalled,
             places,
+            has_asked,
             writes,
             closed,
             are_reads_paused,
@@ -203,8 +233,12 @@ impl DiskBudget {
 struct Account {
     disk: Rc<DiskAccount>,
     held: Tally,
+    stall: Cell<Stall>,
+    stalled: Tally,
     /// That of its next request of each class, if that waits for its disk's or the host's room.
     places: [Cell<Option<u64>>; Class::ALL.len()],
+    /// Whether that request has been heard of in this turn.
+    has_asked: [Cell<bool>; Class::ALL.len()],
     writes: Cell<u64>,
     closed: Cell<bool>,
     are_reads_paused: Cell<bool>,
@@ -227,10 +261,37 @@ impl Account {
         let number = place.get().unwrap_or_else(|| host.last_place.get() + 1);
         host.last_place.update(|last| last.max(number));
         place.set(Some(number));
-        queue.set(number, Some(bytes));
+        self.has_asked[class as usize].set(true);
+        let has_hope =
+            self.stall.get() != Stall::Connection && disk.will_have_room_for(class, bytes);
+        queue.set(number, has_hope.then_some(bytes));
         let fits_disk = disk.held.get(class) + kept[0] + bytes <= class.disk_limit_bytes();
-        host.queue.set(number, fits_disk.then_some(bytes));
+        host.queue.set(number, (has_hope && fits_disk).then_some(bytes));
         false
+    }
+
+    /// Returns whether more is stalled than before.
+    fn count_stalled(&self) -> bool {
+        let mut has_grown = false;
+        for class in Class::ALL {
+            let held = self.held.get(class);
+            let bytes = match self.stall.get() {
+                _ if self.closed.get() => 0,
+                _ if self.are_reads_paused.get() && !class.writes() => held,
+                Stall::Connection => held,
+                Stall::Request(its_class, bytes) if its_class == class => bytes,
+                Stall::Request(..) | Stall::None => 0,
+            };
+            let before = self.stalled.get(class);
+            if bytes != before {
+                for tally in [&self.stalled, &self.disk.stalled, &self.disk.host.stalled] {
+                    tally.subtract(class, before);
+                    tally.add(class, bytes);
+                }
+                has_grown |= bytes > before;
+            }
+        }
+        has_grown
     }
 
     fn leave_queues(&self, class: Class) {
@@ -263,6 +324,30 @@ impl Budget {
         Some(Permit { account: Rc::clone(account), class, bytes, entered: None, seen: self.now() })
     }
 
+    /// A request that cannot ask in this turn keeps its place, if it has one.
+    pub fn hold_place(&self, class: Class) {
+        self.0.has_asked[class as usize].set(true);
+    }
+
+    /// Requests that have not asked in this turn lose their places. Returns whether others may now get in.
+    pub fn end_turn(&self) -> bool {
+        let mut has_left = false;
+        for class in Class::ALL {
+            let index = class as usize;
+            if !self.0.has_asked[index].take() && self.0.places[index].get().is_some() {
+                self.0.leave_queues(class);
+                has_left = true;
+            }
+        }
+        has_left
+    }
+
+    /// Call it whenever the connection has done something. Returns whether others may now get in.
+    pub fn set_stall(&self, stall: Stall) -> bool {
+        let has_changed = self.0.stall.replace(stall) != stall;
+        self.0.count_stalled() || has_changed
+    }
+
     /// When the present look at the guests began.
     pub fn now(&self) -> Time {
         self.0.disk.host.now.get()
@@ -286,6 +371,7 @@ impl Budget {
     /// Closes the window to this connection's reads, or opens it again.
     pub fn pause_reads(&self, are_paused: bool) {
         self.0.are_reads_paused.set(are_paused);
+        self.0.count_stalled();
     }
 
     /// Whether every request has been answered, and the answer delivered.
@@ -297,6 +383,7 @@ impl Budget {
 impl Drop for Budget {
     fn drop(&mut self) {
         self.0.closed.set(true);
+        self.0.count_stalled();
         Class::ALL.into_iter().for_each(|class| self.0.leave_queues(class));
         self.0.disk.connections.update(|count| count - 1);
         self.0.disk.orphan_writes.update(|count| count + self.0.writes.get());
@@ -318,6 +405,11 @@ pub struct Permit {
 impl Permit {
     pub fn class(&self) -> Class {
         self.class
+    }
+
+    /// What is held while its request's data has not all come.
+    pub fn as_stall(&self) -> Stall {
+        Stall::Request(self.class, self.bytes)
     }
 
     /// Whether its connection has gone.
@@ -441,6 +533,46 @@ mod tests {
         assert!(disk.open_connection().admit(class, MAX_REQUEST_BYTES).is_none());
         permits.pop();
         assert!(disk.open_connection().admit(class, 1 << 20).is_some());
+    }
+
+    #[test]
+    fn no_room_is_kept_for_a_request_that_has_stopped_asking() {
+        let (disk, class) = (HostBudget::share(4).open_disk(), Class::LargeRead);
+        let (guest, tool) = (disk.open_connection(), disk.open_connection());
+        let _first = guest.admit(class, 1 << 20).unwrap();
+        assert!(guest.admit(class, MAX_REQUEST_BYTES).is_none());
+        assert!(!guest.end_turn());
+        guest.hold_place(class);
+        assert!(!guest.end_turn());
+        assert!(tool.admit(class, 1 << 20).is_none());
+        assert!(guest.end_turn());
+        assert!(tool.admit(class, 1 << 20).is_some());
+    }
+
+    #[test]
+    fn no_room_is_kept_behind_what_only_a_client_can_free() {
+        type Stop = fn(&Budget, &Permit);
+        let stops: [(Class, Stop); 3] = [
+            (Class::LargeRead, |it, _| assert!(it.set_stall(Stall::Connection))),
+            (Class::LargeRead, |it, _| it.pause_reads(true)),
+            (Class::LargeWrite, |it, permit| assert!(it.set_stall(permit.as_stall()))),
+        ];
+        for (class, stop) in stops {
+            let host = HostBudget::share(4);
+            let disk = host.open_disk();
+            let [stopped, waiter, guest] = [(); 3].map(|()| disk.open_connection());
+            let permit = stopped.admit(class, 2 << 20).unwrap();
+            assert!(waiter.admit(class, MAX_REQUEST_BYTES).is_none());
+            assert!(guest.admit(class, 1 << 20).is_none());
+            stop(&stopped, &permit);
+            assert!(waiter.admit(class, MAX_REQUEST_BYTES).is_none());
+            assert!(guest.admit(class, 1 << 20).is_some(), "{class:?}");
+            let neighbour = host.open_disk().open_connection();
+            let reads = Vec::from_iter(std::iter::from_fn(|| neighbour.admit(class, 1 << 20)));
+            assert_eq!(reads.len(), 30);
+            drop(stopped);
+            assert_eq!(host.stalled.total(), 0);
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use slab::Slab;
 use tandem_protocol::{Export, GuestError, GuestId, GuestOp, GuestRequest, ReadData, Time};
 
 use crate::CopyJob;
-use crate::budget::{Budget, Permit};
+use crate::budget::{Budget, Permit, Stall};
 use crate::vhost_user::WatchedField;
 
 /// About the most data of small requests that one connection moves at a time.
@@ -52,6 +52,8 @@ pub struct Needs {
     pub poll: bool,
     pub flush: bool,
     pub step: bool,
+    /// What it holds until its client reads or sends.
+    pub stall: Stall,
 }
 
 /// How far a vhost-user device has got since its rings last started.

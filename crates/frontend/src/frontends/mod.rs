@@ -40,7 +40,7 @@ use tandem_log::DiskId;
 use tandem_protocol::{Generation, GuestError, GuestId, GuestRequest, ReadData, Time};
 
 use crate::CopyJob;
-use crate::budget::HostBudget;
+use crate::budget::{HostBudget, Stall};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Manner, Session, Unanswered};
 use crate::directory::SocketDirectory;
@@ -294,6 +294,7 @@ impl Frontends {
             manner,
         };
         let outcome = client.connection.poll(&client.session, &mut intake);
+        self.stirred |= client.session.budget.end_turn();
         if intake.may_have_other_rings {
             self.lookout.watch(key, client.connection.watch_rings());
             self.to_poll.push(key);
@@ -410,6 +411,8 @@ impl Frontends {
     fn schedule(&mut self, key: usize) {
         let Some(client) = self.client(key) else { return };
         let (needs, is_at_gate) = (client.connection.needs(), !client.at_gate.is_empty());
+        let stall = if is_at_gate { Stall::Connection } else { needs.stall };
+        self.stirred |= client.session.budget.set_stall(stall);
         let queues = [
             (needs.poll || is_at_gate, &mut self.to_poll),
             (needs.flush, &mut self.to_flush),

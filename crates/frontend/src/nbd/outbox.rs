@@ -55,6 +55,11 @@ impl Outbox {
         self.frames.is_empty() && self.large.is_empty()
     }
 
+    /// Whether nothing more can go until the client reads.
+    pub fn is_blocked(&self) -> bool {
+        self.blocked
+    }
+
     pub fn can_send(&self) -> bool {
         !self.blocked && !self.frames.is_empty()
     }

@@ -24,7 +24,7 @@ use super::inbox::{Inbox, Payload};
 use super::outbox::Outbox;
 use super::reply::{Asker, Reply};
 use super::{Command, Errno, Handshake, Request, Step};
-use crate::budget::{Class, Permit};
+use crate::budget::{Class, Permit, Stall};
 use crate::closer::Guarded;
 use crate::connection::{Connection, Hangup, Intake, Manner, Needs, Session, TURN_REQUESTS};
 
@@ -322,6 +322,13 @@ impl Connection for Server {
             poll: !awaits_event || self.abandoned || self.waiting.iter().any(|it| !it.is_empty()),
             flush: self.outbox.can_send(),
             step: self.outbox.can_add_piece(),
+            stall: match &self.expect {
+                _ if self.outbox.is_blocked() => Stall::Connection,
+                Expect::Payload { permit, .. } | Expect::Refuse { permit, .. } if awaits_event => {
+                    permit.as_stall()
+                }
+                _ => Stall::None,
+            },
         }
     }
 

@@ -10,7 +10,7 @@ use super::control::Control;
 use super::device::Device;
 use super::traffic::Traffic;
 use super::{Kicks, Reaper, Violation, WatchedField};
-use crate::budget::{Class, Permit};
+use crate::budget::{Class, Permit, Stall};
 use crate::connection::{Connection, Hangup, Intake, Needs, RingState, Session};
 
 /// The tag of [`GuestOp::Arrive`], whose answer nobody waits for.
@@ -132,7 +132,7 @@ impl Connection for Server {
             || traffic.has_waiting()
             || traffic.has_transfers()
             || !device.is_empty();
-        Needs { poll, flush: self.unannounced, step: false }
+        Needs { poll, flush: self.unannounced, step: false, stall: Stall::None }
     }
 
     fn watch_rings(&self) -> Vec<WatchedField> {

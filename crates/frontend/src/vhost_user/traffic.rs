@@ -217,6 +217,10 @@ impl Traffic {
         let queue = &mut self.waiting[class as usize];
         let (_, data_bytes) = classify(queue.front()?.0.part());
         if !session.budget.is_window_open(class) {
+            // Only the host's answers open it to writes. Paused reads wait for a client.
+            if class.writes() {
+                session.budget.hold_place(class);
+            }
             return None;
         }
         let mut permit = session.budget.admit(class, data_bytes)?;

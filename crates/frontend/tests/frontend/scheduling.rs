@@ -16,7 +16,7 @@ use virtio_bindings::virtio_blk::{
 };
 
 use crate::memory_host::{MemoryHost, State, wait_until};
-use crate::raw_nbd::{READ, RawNbd, header};
+use crate::raw_nbd::{READ, RawNbd, WRITE, header};
 use crate::raw_vhost::*;
 
 const MIB: u32 = 1 << 20;
@@ -316,6 +316,46 @@ fn a_small_read_passes_large_ones_that_have_no_memory() {
     wait_until("the budget is used up", || host.waiting() == 5);
     offer(&guest, 0, 20, IN, 512);
     wait_until("the small read is in", || host.waiting() == 6);
+}
+
+/// Connections that each ask for the largest request. The disk has room for two.
+fn ask_for_most<const N: usize>(host: &MemoryHost, kind: u16) -> [RawNbd; N] {
+    [(); N].map(|()| {
+        let mut tool = RawNbd::open(host, "a");
+        tool.send(&header(kind, 0, 32 * MIB));
+        tool
+    })
+}
+
+#[test]
+fn no_room_is_kept_behind_clients_that_have_stopped_reading_or_sending() {
+    for (nbd_kind, kind) in [(READ, IN), (WRITE, OUT)] {
+        let (_dir, host) = start();
+        let (guest, _vmm) = boot(&host, "a");
+        let _tools = ask_for_most::<3>(&host, nbd_kind);
+        // By this answer, the requests that were sent before have been seen.
+        RawNbd::open(&host, "a").read(0, 512);
+        offer(&guest, 0, 0, kind, MIB);
+        wait_until("the guest is served", || guest.completed(0) == 1);
+    }
+}
+
+#[test]
+fn no_room_is_kept_for_a_request_whose_ring_has_stopped() {
+    let (_dir, host) = start();
+    let (guest, vmm) = boot(&host, "a");
+    host.stall(Some("a"));
+    let _tools = ask_for_most::<2>(&host, READ);
+    wait_until("the tools have their room", || host.waiting() == 2);
+    host.with(move |state| {
+        offer(&guest, 0, 0, IN, 32 * MIB);
+        take_all(state);
+        assert_eq!(state.waiting.len(), 2);
+    });
+    assert_eq!(vmm.get_vring_base(0).unwrap(), 0);
+    let mut tool = RawNbd::open(&host, "a");
+    tool.send(&header(READ, 0, MIB));
+    wait_until("the next read is in", || host.waiting() == 3);
 }
 
 #[test]
