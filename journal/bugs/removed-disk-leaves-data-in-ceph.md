@@ -23,8 +23,8 @@ The fence stays, and the image's id is noted in the object `tandem_removed`. Eac
 
 ## What is left
 
-The fence of the last image to be deleted stays until the next removal in its pool. It has no data. `--keep-fence` asks Ceph to change nothing, and a `--discard` that Ceph does not answer within 5 s leaves the journal too.
-A removal that is interrupted between its two steps leaves the superblock, which has only the entry.
+The fence of the last image to be deleted stays until the next removal in its pool. It has no data. `--keep-fence` leaves the journal too.
+A removal that is interrupted between its two steps leaves the superblock, which has only the entry. A `--discard` that is interrupted there leaves the whole journal.
 
 ## Test
 
@@ -40,3 +40,17 @@ On a full pool `disk remove` removed the disk and then failed, because it could 
 Removing disks is how such a pool gets room, so the command now goes on if the list or the image's stamp cannot be written. The fence of that image is then never collected. It holds no data.
 
 Test: `a_disk_with_a_stamp_in_its_image_fails_over_and_another_is_removed_on_a_full_pool` in `lab/e2e/tests/arrays/ceph.rs`.
+
+## A discard that Ceph did not answer
+
+`--discard` gave Ceph 5 s for the fence and 5 s for the deletion, ignored the outcome, and exited with 0. A stalled OSD or a missing key therefore left the journal for good. The script of the known issue showed it.
+
+The disk now stays in etcd, stopped, until Ceph has taken the fence and answered for every object of the journal, or has shown that the image or its pool is gone. So a command that fails there can be repeated. The deletion is then tried until the command's time is up, each time under a new token, since a used token reads as "a later disk has the image". If that fails, so does the command, and it says that the journal may be left.
+
+We first waited for the fence alone. With one OSD of three stalled and a limit of 15 s, 2 runs of 10 then removed the disk and timed out in the deletion. With the look at each object, 1 run of 10 still did. **That is open.** We guess that a look needs only an object's primary OSD, while a deletion needs its replica too. The test now stalls every OSD, and so does not cover this case.
+
+Deleting the journal before the entry would close the last gap. We did not, because an interrupted discard can still be undone with `recover`, and the journal may have acknowledged writes. Keeping the URI in the tombstone would close it too, and changes what is stored.
+
+The cost is that a disk whose whole Ceph cluster is gone needs `--discard --keep-fence`. The error says so.
+
+Test: `a_discard_keeps_the_disk_until_ceph_can_delete_its_journal` in `lab/e2e/tests/arrays/ceph.rs`.

@@ -522,6 +522,13 @@ impl ArrayAdmin {
         with_recheck(volume.removing_command(), is_wanted, |it| backend.give_back(epoch, it)).await
     }
 
+    /// Returns once all of a journal that is kept apart has answered, as it must for [`Self::erase_journal`].
+    pub async fn reach_journal(&self, volume: &Volume) -> Result<(), AdminError> {
+        let driver = self.of(volume)?;
+        let Some(image) = driver.journal_apart() else { return Ok(()) };
+        image.reach_journal().await
+    }
+
     /// Deletes the journal of a disk that has been removed, if it is kept apart and would outlast the volume.
     /// `fence` is the one that the removal left. It does nothing to a later disk's journal.
     /// An RBD image also loses its stamp, and the room that it was given for that. Returns false if its pool is too full,

@@ -181,6 +181,9 @@ pub(crate) trait JournalApart: Sync {
     /// Whether a disk's data has gone back in time without its journal, which is kept apart. No owner may be writing.
     async fn has_gone_back_alone(&self, disk_bytes: u64) -> Result<bool, AdminError>;
 
+    /// Returns once every part of the array that has some of the journal has answered. It changes nothing.
+    async fn reach_journal(&self) -> Result<(), AdminError>;
+
     /// Deletes a journal that is kept apart, unless the volume has been fenced since `fence`.
     /// Returns false if a lack of space or another program has kept something of Tandem's past the disk.
     async fn erase_journal(&self, disk_bytes: u64, fence: Token) -> Result<bool, AdminError>;

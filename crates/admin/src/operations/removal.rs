@@ -3,10 +3,10 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use tandem_array::{AdminError, initiator_name};
+use tandem_array::{AdminError, VolumeUri, initiator_name};
 use tandem_log::DiskId;
 use tandem_protocol::recovery::VolumeFacts;
-use tandem_protocol::{Entry, Token, Unproved};
+use tandem_protocol::{DiskSpec, Entry, Token, Unproved};
 use tandem_registry::{Disk, Label};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -173,7 +173,9 @@ impl Operator {
 
     /// Forgets a disk in any state, with its attachment and its dirty data. It is for one whose volume
     /// is gone, and which can therefore never come to rest.
-    pub async fn discard(&self, name: &str) -> Result<()> {
+    ///
+    /// A journal that is kept apart would outlast its volume, so its array must answer, unless `keep_fence`.
+    pub async fn discard(&self, name: &str, keep_fence: bool) -> Result<()> {
         let mut is_removed_now = false;
         while let Some(mut disk) = self.find(name).await? {
             // A tombstone has no URI, so the fence comes before it, or a repeat could not raise it. The
@@ -194,23 +196,62 @@ impl Operator {
             // A fence writes a LUN's copy of it. If a recovery doubts the volume, that may land in data.
             let mut doubts = disk.entry.doubt.iter().flat_map(|it| &it.reasons);
             let may_fence = is_countable && doubts.all(Unproved::is_possible_loss);
-            let (array, volume) = (self.array(), &disk.entry.spec.volume);
+            let spec = &disk.entry.spec;
             let fence = Token { epoch: disk.entry.epoch, connection: 0 };
-            if may_fence {
+            let is_apart =
+                spec.volume.uri.parse().is_ok_and(|it: VolumeUri| it.keeps_journal_apart());
+            let mut has_journal_left = false;
+            if may_fence && is_apart && !keep_fence {
+                self.note_done(format!(
+                    "disk {name} is stopped, and stays until Ceph can delete its journal: repeat this, or add \
+                     --keep-fence to leave the journal there"
+                ));
+                has_journal_left = self.fence_or_erase(spec, fence).await?;
+                if self.find(name).await?.is_none_or(|now| now.revision != disk.revision) {
+                    continue;
+                }
+            } else if may_fence {
                 // If the volume is there after all, this shuts out an owner that is cut off from etcd.
                 self.note("the array has not answered");
-                let _ = timeout(ARRAY_LAST_CALL, array.fence(volume, fence)).await;
+                let _ = timeout(ARRAY_LAST_CALL, self.array().fence(&spec.volume, fence)).await;
             }
             is_removed_now = self.with_retries(|| self.registry.remove(&disk)).await?;
-            if is_removed_now {
-                self.announce_removal(disk.entry.spec.id).await?;
+            // A repeated swap is refused if its first try has landed.
+            let must_erase = has_journal_left
+                && (is_removed_now
+                    || self.find(name).await?.is_none_or(|now| now.entry.spec.id != spec.id));
+            if must_erase {
+                self.note_done(format!(
+                    "disk {name} is removed, but its journal may be left in Ceph: delete its objects with `rados rm`"
+                ));
             }
-            if is_removed_now && may_fence {
-                let _ =
-                    timeout(ARRAY_LAST_CALL, array.erase_journal(&disk.entry.spec, fence)).await;
+            if is_removed_now {
+                self.announce_removal(spec.id).await?;
+            }
+            if must_erase {
+                self.erase_discarded_journal(spec, fence).await?;
             }
         }
         self.confirm_removed(name, is_removed_now).await
+    }
+
+    /// Returns true once the image is fenced and its journal answers, or false once both have proved to be gone.
+    /// Whatever else refuses the fence refuses that deletion too, while etcd still has the URI for a repeat.
+    async fn fence_or_erase(&self, spec: &DiskSpec, fence: Token) -> Result<bool> {
+        let array = self.array();
+        self.note("the array has not answered");
+        if self.ask_array(|| array.fence(&spec.volume, fence)).await.is_ok() {
+            return self.ask_array(|| array.reach_journal(&spec.volume)).await.map(|()| true);
+        }
+        self.ask_array(|| array.erase_journal(spec, fence)).await.map(|_| false)
+    }
+
+    /// A try that stops halfway has used its token up, so each has a new one. The image was fenced while etcd
+    /// had the disk, so a later disk's epoch outranks them all.
+    async fn erase_discarded_journal(&self, spec: &DiskSpec, fence: Token) -> Result<()> {
+        let (array, tries) = (self.array(), Cell::new(0));
+        let next_fence = || Token { connection: tries.replace(tries.get() + 1), ..fence };
+        self.ask_array(|| array.erase_journal(spec, next_fence())).await.map(drop)
     }
 
     /// Only a tombstone shows that a disk was removed. Its name is also missing from an etcd that was

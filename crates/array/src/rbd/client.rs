@@ -19,6 +19,9 @@ use super::lineage::Lineage;
 use super::uri::RbdImage;
 use super::{lock, trial};
 
+/// The step of connecting that fails if the pool has been deleted.
+pub(super) const OPEN_POOL: &str = "open the pool";
+
 /// What the client runs with, whatever its configuration says.
 const SETTINGS: [(&CStr, &CStr); 9] = [
     (c"client_mount_timeout", c"10"),
@@ -158,7 +161,7 @@ impl Client {
             })?;
             for handle in [&mut this.pool, &mut this.waiting_pool] {
                 let code = (api.rados_ioctx_create)(this.cluster, pool.as_ptr(), handle);
-                Fault::check("open the pool", code)?;
+                Fault::check(OPEN_POOL, code)?;
                 (api.rados_ioctx_set_namespace)(*handle, namespace.as_ptr());
             }
             (api.rados_set_pool_full_try)(this.pool);

@@ -229,6 +229,12 @@ impl SideObjects {
         objects.try_for_each(|(object, ..)| self.client.remove(&object))
     }
 
+    /// Blocks until each object of the journal has been looked for.
+    pub(super) fn reach_journal(&self) -> Result<(), Fault> {
+        let mut objects = self.journal_pieces(0..RECORD_OFFSET + 1);
+        objects.try_for_each(|(object, ..)| self.client.exists(&object).map(drop))
+    }
+
     /// Each object that a range of the journal lies in, with the offset and the length there.
     fn journal_pieces(&self, mut rest: Range<u64>) -> impl Iterator<Item = (CString, u64, usize)> {
         std::iter::from_fn(move || {

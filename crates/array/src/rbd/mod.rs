@@ -137,6 +137,10 @@ impl JournalApart for RbdImage {
         self.administer(move |uri| probe::has_gone_back(uri, disk_bytes)).await
     }
 
+    async fn reach_journal(&self) -> Result<(), AdminError> {
+        self.administer(removal::reach_journal).await
+    }
+
     async fn erase_journal(&self, disk_bytes: u64, fence: Token) -> Result<bool, AdminError> {
         self.administer(move |uri| removal::erase_journal(uri, disk_bytes, fence)).await
     }

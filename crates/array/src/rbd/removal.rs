@@ -10,7 +10,7 @@ use std::ffi::CStr;
 use tandem_protocol::Token;
 
 use super::bans::Presence;
-use super::client::{Client, c_string};
+use super::client::{Client, OPEN_POOL, c_string};
 use super::connection::{Connection, SideObjects};
 use super::fault::{Fault, unless_missing};
 use super::fence::{GRACE, Record};
@@ -39,10 +39,21 @@ pub(super) fn erase_under(
     result
 }
 
+/// The fence's OSD may answer while another stalls.
+pub(super) fn reach_journal(uri: &RbdImage) -> Result<(), Fault> {
+    let Connection { objects, .. } = Connection::open(uri, false)?;
+    objects.client.exists(REMOVED_LIST)?;
+    objects.reach_journal()
+}
+
 /// Deletes what is left of a disk that etcd no longer has, and whose last fence was `fence`.
 /// Returns false if a full pool or another program's lock has kept the stamp or its room in the image.
 pub(super) fn erase_journal(uri: &RbdImage, disk_bytes: u64, fence: Token) -> Result<bool, Fault> {
-    let client = Client::connect(uri)?;
+    let client = match Client::connect(uri) {
+        // The journal has gone with its pool.
+        Err(Fault::Failed(OPEN_POOL, rustix::io::Errno::NOENT)) => return Ok(true),
+        client => client?,
+    };
     let own_id = image_id_in(uri, &client)?;
     if let Some(image_id) = own_id {
         unless_full(client.set_flag(REMOVED_LIST, image_id, true))?;

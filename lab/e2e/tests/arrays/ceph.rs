@@ -236,6 +236,40 @@ fn a_removed_disks_journal_goes_at_once_and_its_fence_once_its_image_has() -> Re
 }
 
 #[test]
+fn a_discard_keeps_the_disk_until_ceph_can_delete_its_journal() -> Result<()> {
+    let (ceph, cluster) = (Ceph::start()?, crate::cluster().hosts(2).flash_size("128M").up()?);
+    for name in ["vm", "kept", "poolless"] {
+        Client::connect(&add(&cluster, &ceph, name)?, TIMEOUT)?.write(0, &[1; 4096])?;
+        cluster.force_detach(name)?;
+    }
+    let journals =
+        || anyhow::Ok(tandem_objects(&ceph)?.iter().filter(|it| it.ends_with(".15")).count());
+    assert_eq!(journals()?, 3);
+
+    let discard = ["disk", "remove", "vm", "--discard"];
+    Ceph::OSDS.into_iter().try_for_each(|osd| ceph.set_paused(osd, true))?;
+    let refusal = cluster.refusal(&[&discard[..], &["--timeout", "15s"]].concat())?;
+    assert!(refusal.contains("--keep-fence"), "{refusal}");
+    cluster.run(&["disk", "remove", "kept", "--discard", "--keep-fence"])?;
+    Ceph::OSDS.into_iter().try_for_each(|osd| ceph.set_paused(osd, false))?;
+    ceph.wait_for_osds()?;
+
+    let aside = ceph.conf().with_extension("aside");
+    fs::rename(ceph.conf(), &aside)?;
+    let refusal = cluster.refusal(&discard)?;
+    assert!(refusal.contains("--keep-fence"), "{refusal}");
+    fs::rename(&aside, ceph.conf())?;
+    cluster.run(&discard)?;
+    assert_eq!(journals()?, 2);
+
+    ceph.run("ceph config set mon mon_allow_pool_delete true")?;
+    wait_for("the pool to go", || {
+        ceph.run("ceph osd pool rm rbd rbd --yes-i-really-really-mean-it")
+    })?;
+    cluster.run(&["disk", "remove", "poolless", "--discard"]).map(drop)
+}
+
+#[test]
 fn an_image_cannot_be_rolled_back_under_its_owner_even_if_that_has_not_written() -> Result<()> {
     let (ceph, cluster) = (Ceph::start()?, crate::cluster().flash_size("128M").up()?);
     let mut guest = Client::connect(&add(&cluster, &ceph, "vm")?, TIMEOUT)?;
