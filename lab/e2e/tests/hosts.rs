@@ -607,3 +607,22 @@ fn the_daemon_of_a_machine_that_is_no_host_asks_not_to_be_restarted() -> Result<
     assert_eq!(status(&["host", "run", "h9"])?.code(), Some(1));
     Ok(())
 }
+
+#[test]
+fn an_evacuation_does_not_end_beside_an_attach_that_it_has_overtaken() -> Result<()> {
+    let (cluster, _guest) = dirty_cluster()?;
+    cluster.run(&["host", "evacuate", "h3"])?;
+    cluster.run(&["host", "resume", "h3"])?;
+    cluster.create_disk("new", "16M")?;
+    cluster.pause("array")?;
+    let start = |args: &[&str]| cluster.command(args).stdout(Stdio::null()).spawn();
+    let mut attach = start(&["disk", "attach", "new", "--host", "h3"])?;
+    wait_until("the request", || cluster.log("h3").is_ok_and(|it| it.contains("/new/attach")))?;
+    let mut evacuation = start(&["host", "evacuate", "h3"])?;
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    cluster.resume("array")?;
+    let (is_granted, is_evacuated) = (attach.wait()?.success(), evacuation.wait()?.success());
+    assert_eq!(is_granted, cluster.show("new")?.owner.is_some());
+    assert_ne!(is_granted, is_evacuated);
+    Ok(())
+}

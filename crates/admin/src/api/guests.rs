@@ -189,7 +189,7 @@ impl Daemon {
             let mut is_used_here = false;
             for name in &start.disks {
                 if !plan.iter().any(|it| it.is_force) {
-                    self.check_takes_new_disk(&self.entry_of(name).await?).await?;
+                    self.admit(&self.entry_of(name).await?).await?;
                 }
                 is_used_here |= self.is_anothers(name, start).await?;
             }

@@ -71,6 +71,8 @@ pub struct Daemon {
     pub reports: super::Reports,
     /// The peers that its large packets do not reach.
     pub unreached: crate::large_packets::Unreached,
+    /// Each command that is bringing it a disk has a clone of this.
+    pub arrivals: Arc<()>,
 }
 
 #[derive(Default, serde::Deserialize)]
@@ -439,9 +441,7 @@ async fn command(
         return Err(forbidden());
     }
     let brings_disk = matches!(verb, Verb::Attach | Verb::PrepareMigration) && !overrides.force;
-    if brings_disk {
-        daemon.check_takes_new_disk(&entry).await?;
-    }
+    let _arrival = if brings_disk { daemon.admit(&entry).await? } else { None };
     let mut rights = entry.attachment.iter().chain(&entry.migration);
     if matches!(verb, Verb::PrepareMigration)
         && entry.attachment.is_some()
@@ -469,12 +469,7 @@ async fn command(
         daemon.carry_out(as_of(&headers, end), &name, disk).await?;
     }
     let _place = place?;
-    let done = daemon.carry_out(command, &name, disk).await?;
-    // An evacuation may have begun meanwhile, and have ended before the entry changed.
-    if brings_disk {
-        daemon.check_takes_new_disk(&entry).await?;
-    }
-    Ok(done)
+    daemon.carry_out(command, &name, disk).await
 }
 
 fn done(sockets: Option<Sockets>) -> Response {
@@ -638,10 +633,7 @@ impl Daemon {
     /// The host's view of itself.
     pub async fn status(&self) -> Answer<HostStatus> {
         // Read first: the report must take account of every host that is listed.
-        let evacuating = {
-            let fleet = self.fleet.borrow();
-            fleet.iter().filter(|(_, it)| it.record.evacuating).map(|(host, _)| *host).collect()
-        };
+        let evacuating = self.known_evacuations();
         self.ask(self.handle.command(Command::ProbeReplicas)).await?;
         let gather = async {
             Ok(match self.ask(self.handle.command(Command::Report)).await? {
