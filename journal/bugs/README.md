@@ -610,6 +610,21 @@ What the lists above call open may since have become [a limit](../../docs/promis
 - [migrated-disk-never-gets-its-log-in-debt.md](migrated-disk-never-gets-its-log-in-debt.md): In debt, a migrated disk's host never got its dirty data.
 - [disk-in-debt-gets-no-checkpoint.md](disk-in-debt-gets-no-checkpoint.md): A disk in debt got no checkpoint, and so no backup.
 - [every-mirrored-disk-takes-156-kb.md](every-mirrored-disk-takes-156-kb.md): Each disk that a host mirrored took 156 KB of memory.
+- [commands-take-a-deadline-for-a-verdict.md](commands-take-a-deadline-for-a-verdict.md): Commands took their own deadlines for verdicts.
+- [commit-succeeds-without-committing.md](commit-succeeds-without-committing.md): `upgrade commit` succeeded although no host was upgraded.
+- [disk-is-attached-to-an-evacuated-host.md](disk-is-attached-to-an-evacuated-host.md): A guest could boot on a host that could be switched off.
+- [disk-stays-on-a-slow-mirror.md](disk-stays-on-a-slow-mirror.md): After a short stall, a disk stayed on a slow mirror.
+- [drain-forecast-ignores-small-trims.md](drain-forecast-ignores-small-trims.md): `DRAINS IN` ignored small trims.
+- [drive-stays-out-after-third-failure.md](drive-stays-out-after-third-failure.md): A drive stayed out after its third failure.
+- [etcd-only-machine-restarts-a-daemon.md](etcd-only-machine-restarts-a-daemon.md): A machine that ran only etcd restarted a daemon for ever.
+- [hidden-write-lands-without-evidence-on-lio.md](hidden-write-lands-without-evidence-on-lio.md): A write that LIO hid landed on newer data in three more ways.
+- [journaled-images-backup-waits-for-a-full-pool.md](journaled-images-backup-waits-for-a-full-pool.md): A backup of a journaled image waited for as long as its pool was full.
+- [password-with-the-prefix-stays-clear.md](password-with-the-prefix-stays-clear.md): A password that began with `{encrypted}` stayed on flash in the clear.
+- [retired-host-keeps-the-backups-key.md](retired-host-keeps-the-backups-key.md): A retired host kept the backups' key.
+- [sandbox-shuts-the-daemon-out.md](sandbox-shuts-the-daemon-out.md): The unit's sandbox shut the daemon out of its own files.
+- [slow-etcd-gets-more-work.md](slow-etcd-gets-more-work.md): A slow etcd was given more work, and a restarted host never served.
+- [status-advises-the-wrong-remedy.md](status-advises-the-wrong-remedy.md): `status` advised the wrong remedy, or none.
+- [status-passes-a-port-that-drops-jumbo-frames.md](status-passes-a-port-that-drops-jumbo-frames.md): `status` and `doctor` passed a port that dropped jumbo frames.
 
 ## The scripts, run again
 
