@@ -110,3 +110,14 @@ In each case a write is stalled, LIO hides its session, and the socket is lost b
 whether a host's own list is explicit, and groups with only generated lists are safe and common. The setting can also be turned on during the deletion.
 
 With several portal groups, an address that leads now to one and now to another can still give the ending and the comparison different groups.
+
+## Who may end a doubt
+
+A tester then showed [three ways in which the second design forgot a doubt](bugs/own-ending-clears-a-hidden-session-on-lio.md). The wrong guess was that the end of a session is one fact for the whole host. The evidence
+for a deletion is a LUN's lost reservation, so only some of a session's LUNs may have it. Each LUN now finds the end for itself, and a socket that another LUN has closed counts as one that a proxy has closed.
+
+Sharing the doubt between a session's LUNs was the other option, and was not built. A neighbour that another host has taken over can end the session before any LUN of this host has seen the deletion.
+
+- Each LUN with a write unanswered compares the window itself. Those that ask together share the login.
+- A vouch for one disk no longer frees its neighbours.
+- If the operator vouches while the disk is on another host, the run that saw the deletion keeps its own doubt. The disk needs a second vouch if it returns to that run.

@@ -7,6 +7,7 @@ mod common;
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use common::{Host, Outcome, block_on, despite_silence, is_broken, token, write};
 use tandem_array::{ArrayAdmin, ClientOptions, initiator_name};
@@ -314,6 +315,63 @@ fn an_owner_waits_if_lio_deletes_the_access_list_of_a_session_that_a_proxy_then_
     assert!(matches!(why, ArrayError::HiddenSession(_)), "{why}");
     owner.end_sessions(SessionsOf::Vouched).unwrap();
     owner.must_end_sessions(SessionsOf::EarlierTokens);
+}
+
+fn check_is_hidden(host: &mut Host, whose: SessionsOf) {
+    let ended = despite_silence(|| host.end_sessions(whose.clone()));
+    assert!(matches!(ended, Err(ArrayError::HiddenSession(_))), "{whose:?}: {ended:?}");
+}
+
+#[test]
+fn giving_a_lun_up_does_not_end_the_wait_for_an_access_list_that_lio_has_deleted() {
+    let target = with_access_lists();
+    let mut owner = lose_an_access_list(&target);
+    lose_a_path(&target, &mut owner, CableFault::Closed).unwrap_err();
+    target.cable.mend();
+    owner.release(token(1, 2));
+    check_is_hidden(&mut owner, SessionsOf::ThisRun);
+    owner.fence(token(3, 0));
+    check_is_hidden(&mut owner, SessionsOf::EarlierTokens);
+}
+
+/// The neighbour never fences again, so it knows nothing of the deletion.
+#[test]
+fn a_neighbours_ending_does_not_end_the_wait_for_an_access_list_that_lio_has_deleted() {
+    let (target, name) = (with_access_lists(), initiator_name());
+    let (group, device) = (Fabric::portal_group(1), "/sys/kernel/config/target/core/rd_mcp_0/disk");
+    let (lun, mapping) = (format!("{group}/lun/lun_1"), format!("{group}/acls/{name}/lun_1"));
+    for line in [
+        format!("mkdir -p {device} && echo rd_pages=256 >{device}/control"),
+        format!("echo 1 >{device}/enable && echo abcd0002 >{device}/wwn/vpd_unit_serial"),
+        format!("mkdir {lun} && ln -s {device} {lun}/disk"),
+        format!("mkdir {mapping} && ln -s {lun} {mapping}/disk"),
+    ] {
+        target.fabric.run(&line).unwrap();
+    }
+    let first = target.volume.uri.split('/').nth(2).unwrap();
+    let uri = format!("iscsi://{}/{}/1?portal={first}", target.cable.address(), Fabric::TARGET);
+    let neighbour = Volume { uri, identity: None, journal_bytes: 0 };
+
+    let (mut owner, shared) = stalled_owner_and_its_window(&target);
+    owner.at(&neighbour).fence(OLD);
+    assert_eq!(window(&mut owner, OLD), shared);
+    // The cable passes the neighbour's write on, and keeps its answer.
+    target.cable.delay_by(Duration::from_millis(800));
+    let sent = target.cable.sent_bytes() + 4096;
+    let unanswered = owner.submit(OLD, write(0, 1, 4096));
+    wait_until("the neighbour's write", || target.cable.sent_bytes() >= sent).unwrap();
+    target.cable.fail(CableFault::Silent).unwrap();
+    target.cable.delay_by(Duration::ZERO);
+    target.fabric.run(&format!("rm {mapping}/disk && rmdir {mapping}")).unwrap();
+    target.fabric.replace_access_list(1, name).unwrap();
+    target.fabric.wait_for_a_closing_connection().unwrap();
+    lose_a_path(&target, owner.at(&target.volume), CableFault::Closed).unwrap_err();
+    assert!(is_broken(&owner.wait(unanswered)));
+    target.cable.mend();
+
+    owner.at(&neighbour).release(OLD);
+    owner.must_end_sessions(SessionsOf::ThisRun);
+    check_is_hidden(owner.at(&target.volume), SessionsOf::EarlierTokens);
 }
 
 /// The fence has removed the dead owner's key, the new list has the old window, and the login skips a session that LIO is

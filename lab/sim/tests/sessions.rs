@@ -233,6 +233,38 @@ fn an_owner_that_has_seen_its_session_hidden_tells_its_successor_although_the_wi
     check_that_a_write_waits(&mut world, NEW, vouch)
 }
 
+/// The array's client has no doubt left, so only the entry has one.
+#[test]
+fn a_runs_next_claim_waits_for_a_vouch_if_another_host_has_marked_its_session() -> Verdict {
+    let mut world = attached_on_lio(18)?;
+    world.inject(Fault::RegistryCut(OLD));
+    world.replace_access_list(DISK);
+    world.attach(NEW, DISK)?;
+    world.lift(Fault::RegistryCut(OLD));
+    world.run_for(secs(30))?;
+    world.attach(OLD, DISK)?;
+    let connection = world.connect(OLD, DISK).expect("the owner exports the disk");
+    let write = world.ask(connection, Ask::Write(0..8));
+    assert!(!world.succeeds(write, secs(40))?);
+    vouch(&mut world);
+    assert!(world.succeeds(write, secs(30))?);
+    Ok(())
+}
+
+#[test]
+fn a_disk_on_lio_that_moves_away_and_back_needs_no_vouch() -> Verdict {
+    let mut world = attached_on_lio(19)?;
+    for host in [NEW, OLD, NEW, OLD] {
+        world.require(host, Command::PrepareMigration(DISK))?;
+        world.require(host, Command::FinishMigration(DISK))?;
+    }
+    hold_a_write(&mut world)?;
+    world.attach(NEW, DISK)?;
+    world.lift(Fault::ArrayStalls(OLD));
+    world.attach(OLD, DISK)?;
+    world.write(OLD, DISK, 0..8).map(drop)
+}
+
 #[test]
 fn a_change_of_an_idle_owners_window_does_not_hold_up_a_later_fail_over() -> Verdict {
     let mut world = attached_on_lio(12)?;

@@ -86,7 +86,7 @@ pub(super) fn all_of(
     let names = names::of_host(host, initiator, lun).concat();
     let each = portals.iter().flat_map(|portal| names.iter().map(move |name| (name, portal)));
     let nexuses = each.map(|(name, portal)| Nexus { name: name.clone(), portal: portal.clone() });
-    nexuses.map(|nexus| OldSession { nexus, since, own: None }).collect()
+    nexuses.map(|nexus| OldSession { nexus, since, own: None, has_ended: Rc::default() }).collect()
 }
 
 impl Endings {

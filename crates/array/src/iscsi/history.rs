@@ -74,7 +74,12 @@ impl History {
                 let (nexus, own) = (session.nexus.clone(), Some(session.clone()));
                 let mut cut_short = self.cut_short.borrow_mut();
                 cut_short.retain(|it| !it.is_ended_with(session, closed_at));
-                cut_short.push(OldSession { nexus, since: closed_at, own });
+                cut_short.push(OldSession {
+                    nexus,
+                    since: closed_at,
+                    own,
+                    has_ended: Rc::default(),
+                });
             }
             false
         });
@@ -101,11 +106,10 @@ impl History {
         self.has_lost_holder.set(is_owed);
     }
 
-    /// Fails if the access list of a session that was cut short may have been deleted.
-    pub(super) fn check_holder_was_kept(&self) -> Result<(), Fault> {
-        let is_in_doubt = self.cut_short.borrow().iter().any(OldSession::is_in_doubt);
-        self.has_lost_holder.update(|has| has && is_in_doubt);
-        match self.has_lost_holder.get() {
+    /// Fails if the access list of one of these sessions may have been deleted. It must precede their ending, which would
+    /// take the unchanged window for proof.
+    pub(super) fn check_holder_was_kept(&self, sessions: &[OldSession]) -> Result<(), Fault> {
+        match self.has_lost_holder.get() && sessions.iter().any(OldSession::is_in_doubt) {
             true => Err(Fault::HiddenSession(
                 "the LUN lost its reservation with a write unanswered, and LIO hides a session \
                  whose access list is deleted"
@@ -173,12 +177,14 @@ impl History {
             }
         }
         self.note_closed_sessions(lun);
-        self.cut_short.borrow().clone()
+        let cut_short = self.cut_short.borrow().clone();
+        self.has_lost_holder.update(|has| has && cut_short.iter().any(OldSession::is_in_doubt));
+        cut_short
     }
 
     /// Notes that the target no longer has a session that was cut short.
     pub(super) fn note_ended(&self, ended: &OldSession) {
-        ended.own.iter().for_each(|it| it.close_socket());
+        ended.note_end();
         let is_same = |it: &OldSession| it.nexus == ended.nexus && it.since == ended.since;
         self.cut_short.borrow_mut().retain(|it| !is_same(it));
     }

@@ -103,7 +103,7 @@ impl OwnSessions {
                 SessionsOf::EarlierTokens => {
                     let (_, present) = history.fence().ok_or_else(not_fenced)?;
                     let sessions = history.close_replaced(&lun, &present).await;
-                    history.check_holder_was_kept()?;
+                    history.check_holder_was_kept(&sessions)?;
                     return endings
                         .end_before_writing(&lun, &sessions, &present.nexus.portal)
                         .await;
@@ -139,6 +139,7 @@ impl OwnSessions {
                 callers.is_closed().then_some(()).ok_or_else(in_use)?;
             }
             let cut_short = history.close_unanswered(&lun, &portals);
+            history.check_holder_was_kept(&cut_short)?;
             endings.end(&lun, &[&cut_short[..], &of_earlier_runs].concat()).await?;
             cut_short.iter().for_each(|session| history.note_ended(session));
             Ok(())

@@ -15,7 +15,7 @@ use super::Disk;
 use crate::owner::Owner;
 use crate::rules::{Rule, holds};
 use crate::task::unless;
-use crate::{ArrayError, DataSession, Entry, Login, SessionsOf, Urgency};
+use crate::{ArrayError, Entry, Login, SessionsOf, Urgency};
 
 /// How long an owner leaves a host that gave the disk up to end its own sessions.
 const GRACE: Duration = Duration::from_secs(15);
@@ -89,9 +89,7 @@ impl Disk {
         let session = entry.data_session_of(host).filter(|_| holds(Rule::DoubtHiddenSession));
         let Some(session) = session else { return Ok(()) };
         let is_own = session.is_of(self.node.me);
-        if session.is_hidden && !(is_own && self.claim().is_some()) {
-            return Err(ArrayError::Broken(DataSession::HIDDEN.into()));
-        }
+        entry.check_session_is_unmarked(host, self.claim().map(|it| it.epoch()))?;
         let volume = Arc::new(entry.spec.volume.clone());
         for window in session.windows().filter(|_| !is_own) {
             self.node

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use tandem_log::{Epoch, HostId};
 
 use super::{Entry, Identity, Incarnation};
-use crate::{Token, Window};
+use crate::rules::{Rule, holds};
+use crate::{ArrayError, Token, Window};
 
 /// What a later owner must know of that session. It counts for as long as its host is listed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,6 +50,19 @@ impl Entry {
     /// The session of `host` that may hold a write, if its target can hide it.
     pub fn data_session_of(&self, host: HostId) -> Option<&DataSession> {
         self.data_session.as_ref().filter(|it| it.host == host && it.claimed >= self.log.opened)
+    }
+
+    /// Fails if that session is marked as hidden, unless `claim` has made it and so can still see it end.
+    pub(crate) fn check_session_is_unmarked(
+        &self,
+        host: HostId,
+        claim: Option<Epoch>,
+    ) -> Result<(), ArrayError> {
+        let session = self.data_session_of(host).filter(|_| holds(Rule::DoubtHiddenSession));
+        match session.is_some_and(|it| it.is_hidden && Some(it.token.epoch) != claim) {
+            true => Err(ArrayError::Broken(DataSession::HIDDEN.into())),
+            false => Ok(()),
+        }
     }
 
     /// Notes that every session before `token`'s has ended, and that data now goes through one with either window.

@@ -319,6 +319,40 @@ fn a_successor_waits_for_a_killed_owners_session_whose_access_list_lio_has_repla
     site.check_that_it_drains_after(|| site.vouch_for_h1())
 }
 
+/// h1 is paused while LIO replaces its access list, and while a proxy closes its connection.
+fn with_a_paused_owners_hidden_session() -> Result<Site> {
+    let site = with_a_hidden_session(|site| {
+        site.cluster.pause("h1")?;
+        replace_the_list_in_use(site)
+    })?;
+    site.cables[1].fail(CableFault::Closed)?;
+    site.cables[1].mend();
+    Ok(site)
+}
+
+#[test]
+fn a_disk_that_migrates_away_and_back_still_waits_for_a_session_that_lio_hides() -> Result<()> {
+    let site = with_a_paused_owners_hidden_session()?;
+    site.cluster.resume("h1")?;
+    site.check_that_destage_waits("h1")?;
+    for host in ["h2", "h1"] {
+        site.cluster.run(&["disk", "migrate", "vm", "--to", host])?;
+        site.cluster.run(&["disk", "migrate", "vm", "--finish"])?;
+        site.check_that_destage_waits(host)?;
+    }
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
+/// h1 never finds the LUN without its reservation, so only the entry tells it.
+#[test]
+fn an_owner_that_returns_from_a_pause_waits_for_its_session_that_lio_hides() -> Result<()> {
+    let site = with_a_paused_owners_hidden_session()?;
+    site.check_that_destage_waits("h2")?;
+    site.cluster.resume("h1")?;
+    site.check_that_destage_waits("h1")?;
+    site.check_that_it_drains_after(|| site.vouch_for_h1())
+}
+
 #[test]
 fn a_restarted_owner_waits_for_its_session_that_lio_hides() -> Result<()> {
     let site = with_a_hidden_session(|site| widen(site).and(site.cluster.kill("h1")))?;

@@ -1,5 +1,6 @@
 //! Gathering what [`verdict`] needs to know of each old session, before an owner writes data.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Instant;
 
@@ -19,6 +20,9 @@ pub(in crate::iscsi) struct OldSession {
     pub since: Instant,
     /// What is known of it, if this process made it.
     pub own: Option<Rc<SessionState>>,
+    /// It can hold no write of this LUN any more. Each LUN that has shared the session finds that out for itself, because
+    /// only some of them may know that LIO can be hiding it.
+    pub has_ended: Rc<Cell<bool>>,
 }
 
 /// The portals at which a login has failed in the present try.
@@ -26,7 +30,19 @@ type Failures<'a> = [(&'a str, LoginFailure)];
 
 impl OldSession {
     fn socket(&self) -> Socket {
-        self.own.as_ref().map_or(Socket::Gone, |it| it.socket())
+        let Some(own) = self.own.as_ref().filter(|_| !self.has_ended.get()) else {
+            return Socket::Gone;
+        };
+        match own.socket() {
+            // Another LUN has closed it.
+            Socket::Gone if own.may_keep_socket.get() => Socket::Closed,
+            socket => socket,
+        }
+    }
+
+    pub(in crate::iscsi) fn note_end(&self) {
+        self.has_ended.set(true);
+        self.own.iter().for_each(|it| it.close_socket());
     }
 
     /// Whether LIO may still have this session's write.
@@ -59,7 +75,7 @@ impl Endings {
              restart this host until it lets go",
             old.nexus.portal
         );
-        match own.socket() {
+        match old.socket() {
             Socket::Gone => Ok(()),
             Socket::Closed => self.compare_windows(lun, old, own_portal).await,
             Socket::OpenOnWorkingPath => Err(Fault::HiddenSession(held)),
@@ -77,7 +93,7 @@ impl Endings {
         let Some(own) = &old.own else { return Ok(()) };
         let unknown = || Fault::Lost("an old session's command window is unknown".into());
         let window = own.window().ok_or_else(unknown)?;
-        self.check_window(lun, &window, Some(own_portal)).await.map(|()| own.close_socket())
+        self.check_window(lun, &window, Some(own_portal)).await.map(|()| old.note_end())
     }
 
     /// Succeeds if every session's verdict lets the owner write. It logs in under their names at as many portals as
@@ -119,9 +135,7 @@ impl Endings {
                 Verdict::WaitForLogin => return Err(Fault::Lost(why())),
                 Verdict::WaitForSocket => self.check_closed(lun, old, own_portal).await?,
                 Verdict::CompareWindows => self.compare_windows(lun, old, own_portal).await?,
-                Verdict::Write | Verdict::WriteBehindFence => {
-                    old.own.iter().for_each(|it| it.close_socket())
-                }
+                Verdict::Write | Verdict::WriteBehindFence => old.note_end(),
             }
         }
         if sessions.iter().any(|old| judge(old, &failures) == Verdict::WriteBehindFence) {

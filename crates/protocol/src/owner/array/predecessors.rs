@@ -265,7 +265,11 @@ impl Awaited {
     /// It asks the entry at each try, since a portal that is taken away meanwhile keeps its sessions.
     async fn end(self, claim: &Claim) -> Result<(), ArrayError> {
         let Self::Listed(wanted) = self else {
-            return end_sessions(claim, [(SessionsOf::EarlierTokens, None)]).await;
+            end_sessions(claim, [(SessionsOf::EarlierTokens, None)]).await?;
+            // Another host may have marked the session of this run's earlier claim.
+            return claim
+                .entry()
+                .check_session_is_unmarked(claim.node().me.host, Some(claim.epoch()));
         };
         let entry = claim.entry();
         let logins = listed(&entry, claim.node().me).filter(|(host, ..)| *host == wanted);
