@@ -427,6 +427,36 @@ fn the_snapshot_of_a_clone_of_a_clone_keeps_what_writes_and_trims_replace() {
     }
 }
 
+#[test]
+fn copies_of_zeros_leave_the_object_maps_of_a_clone_and_its_snapshots_right() {
+    let ceph = Ceph::start().unwrap();
+    write_source(&ceph, "");
+    rbd(&ceph, &["import source golden"]);
+    clone(&ceph, "golden", "middle");
+    clone(&ceph, "middle", "plain");
+    let stripes =
+        "--object-size 1M --stripe-unit 64K --stripe-count 3 --rbd-default-clone-format 2";
+    rbd(&ceph, &[&format!("clone {stripes} middle@s striped")]);
+    for name in ["plain", "striped"] {
+        // The cut leaves only one object of a striped set with a parent.
+        let cut = format!("resize --allow-shrink --size {}B {name}", 12 * MIB + 4096);
+        let grow = format!("resize --size {DISK_BYTES}B {name}");
+        let [whole, after] = ["whole", "cut"].map(|it| format!("snap create {name}@{it}"));
+        rbd(&ceph, &[&whole, &cut, &grow, &after]);
+        let ((mut host, _), own) = (host_on(&add(&ceph, name)), token(1, 0));
+        host.fence(own);
+        for offset in [0, DATA_AT, 12 * MIB] {
+            host.run(own, write(offset, 1, 512)).unwrap();
+        }
+        host.release(own);
+        for image in ["@whole", "@cut", ""].map(|it| format!("{name}{it}")) {
+            rbd(&ceph, &[&format!("object-map check {image}")]);
+            let info = ceph.run(&format!("rbd info {image}")).unwrap();
+            assert!(info.contains("object-map") && !info.contains("invalid"), "{image}: {info}");
+        }
+    }
+}
+
 /// `rbd flatten` does the same by itself, with no host logged in.
 #[test]
 fn still_open_a_clone_that_is_flattened_along_with_its_parent_gets_wrong_data() {

@@ -173,15 +173,19 @@ impl Client {
         Ok(answer)
     }
 
-    /// Makes an object of a clone with this content, unless it exists. The clone's snapshots get it too.
-    pub(super) fn copy_up(&self, pool: &PoolName, object: &CStr, data: &[u8]) -> Change {
-        let (api, pool) = match self.other_pool(pool) {
-            Ok(pool) => (self.api, pool),
-            Err(fault) => return std::future::ready(Err(fault)).boxed(),
-        };
+    /// Makes an object of a clone with this content, unless it exists. The clone's snapshots get it too,
+    /// except for those `left_out`, which are its oldest, with the newest of them first.
+    pub(super) fn copy_up(
+        &self,
+        pool: &PoolName,
+        object: &CStr,
+        data: &[u8],
+        left_out: &[u64],
+    ) -> Change {
+        let api = self.api;
         // SAFETY: the handles are live, and it copies the names and the data. A request that has been started no
         // longer needs its operation.
-        let start = |done, _, _| unsafe {
+        let start = |pool, done| unsafe {
             let (op, class, method) = ((api.rados_create_write_op)(), c"rbd", c"copyup");
             (api.rados_write_op_exec)(
                 op,
@@ -196,8 +200,10 @@ impl Client {
             (api.rados_release_write_op)(op);
             code
         };
-        let answer = begin(self, Completion::Object, (0, Bytes::new()), start);
-        outcome("copy an object from the parent", answer).map_ok(drop).boxed()
+        let answer = self.after_snapshots(pool, left_out, |pool| {
+            begin(self, Completion::Object, (0, Bytes::new()), |done, _, _| start(pool, done))
+        });
+        async { outcome("copy an object from the parent", answer?).await.map(drop) }.boxed()
     }
 
     /// What has never been written reads as zeros.

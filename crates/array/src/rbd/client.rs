@@ -50,6 +50,8 @@ const IMAGE_SETTINGS: [(&CStr, &CStr); 4] = [
 /// A pool's id, and a namespace in it.
 pub(super) type PoolName = (i64, CString);
 
+type Pools = Mutex<HashMap<PoolName, Handle>>;
+
 /// A connection to one pool. The blocklist bans a whole client, with all of its images.
 pub(super) struct Client {
     pub api: &'static Librbd,
@@ -59,7 +61,9 @@ pub(super) struct Client {
     /// The same pool. When it is full, it holds back every change through this, in order.
     waiting_pool: Handle,
     /// The pools of its images' parents.
-    other_pools: Mutex<HashMap<PoolName, Handle>>,
+    other_pools: Pools,
+    /// The pools that it copies objects into. Whoever uses one holds the lock, and first sets its snapshots.
+    copy_pools: Pools,
     /// Each request has a copy until it ends. librados does not wait for those before it frees the pool.
     pub in_use: Option<mpsc::Sender<Infallible>>,
     unused: Mutex<mpsc::Receiver<Infallible>>,
@@ -135,6 +139,7 @@ impl Client {
             pool: null_mut(),
             waiting_pool: null_mut(),
             other_pools: Mutex::default(),
+            copy_pools: Mutex::default(),
             in_use,
             unused,
             prolonging,
@@ -170,8 +175,27 @@ impl Client {
     }
 
     /// A handle that lasts as long as the client. Only its first use may block.
-    pub(super) fn other_pool(&self, name @ (id, namespace): &PoolName) -> Result<Handle, Fault> {
-        if let Some(handle) = lock(&self.other_pools).get(name) {
+    pub(super) fn other_pool(&self, name: &PoolName) -> Result<Handle, Fault> {
+        self.kept_pool(&self.other_pools, name)
+    }
+
+    /// Has `start` begin a write through a handle, as one that comes after these snapshots. The newest is first.
+    pub(super) fn after_snapshots<T>(
+        &self,
+        name: &PoolName,
+        ids: &[u64],
+        start: impl FnOnce(Handle) -> T,
+    ) -> Result<T, Fault> {
+        let pool = self.kept_pool(&self.copy_pools, name)?;
+        let (_alone, newest) = (lock(&self.copy_pools), ids.first().copied().unwrap_or(0));
+        let set = self.api.rados_ioctx_selfmanaged_snap_set_write_ctx;
+        // SAFETY: the handle is live, no other thread is using it, and it copies the list.
+        let code = unsafe { set(pool, newest, ids.as_ptr(), ids.len() as c_int) };
+        Fault::check("name the image's snapshots", code).map(|_| start(pool))
+    }
+
+    fn kept_pool(&self, pools: &Pools, name @ (id, namespace): &PoolName) -> Result<Handle, Fault> {
+        if let Some(handle) = lock(pools).get(name) {
             return Ok(*handle);
         }
         let mut new = null_mut();
@@ -180,7 +204,7 @@ impl Client {
             let code = (self.api.rados_ioctx_create2)(self.cluster, *id, &mut new);
             Fault::check("open the parent's pool", code)?;
             (self.api.rados_ioctx_set_namespace)(new, namespace.as_ptr());
-            let kept = *lock(&self.other_pools).entry(name.clone()).or_insert(new);
+            let kept = *lock(pools).entry(name.clone()).or_insert(new);
             if kept != new {
                 (self.api.rados_ioctx_destroy)(new);
             }
@@ -424,7 +448,9 @@ impl Drop for Client {
         let _ = self.unused.get_mut().map(|requests| requests.recv());
         // SAFETY: no request is left. Each image keeps its client alive, so none is open.
         unsafe {
-            let others = std::mem::take(&mut *lock(&self.other_pools)).into_values();
+            let others =
+                [&self.other_pools, &self.copy_pools].map(|it| std::mem::take(&mut *lock(it)));
+            let others = others.into_iter().flat_map(HashMap::into_values);
             for pool in others.chain([self.pool, self.waiting_pool]).filter(|it| !it.is_null()) {
                 (self.api.rados_ioctx_destroy)(pool);
             }
@@ -547,6 +573,17 @@ impl Image {
 
     /// The size that it had at each of its snapshots.
     pub(super) fn snapshot_sizes(&self) -> Result<Vec<u64>, Fault> {
+        self.snapshots(|it| it.size_bytes)
+    }
+
+    /// The newest is first.
+    pub(super) fn snapshot_ids(&self) -> Result<Vec<u64>, Fault> {
+        let mut ids = self.snapshots(|it| it.id)?;
+        ids.sort_unstable_by(|a, b| b.cmp(a));
+        Ok(ids)
+    }
+
+    fn snapshots(&self, field: fn(&Snapshot) -> u64) -> Result<Vec<u64>, Fault> {
         let (api, mut count) = (self.client.api, 1);
         loop {
             let mut all = vec![Snapshot { id: 0, size_bytes: 0, name: null_mut() }; count as usize];
@@ -556,10 +593,10 @@ impl Image {
                 Err(fault) if fault.is(Errno::RANGE) => continue,
                 listed => listed?,
             };
-            let sizes = all[..listed].iter().map(|it| it.size_bytes).collect();
+            let fields = all[..listed].iter().map(field).collect();
             // SAFETY: on success it has ended the list with an entry that has no name.
             unsafe { (api.rbd_snap_list_end)(all.as_mut_ptr()) };
-            return Ok(sizes);
+            return Ok(fields);
         }
     }
 

@@ -9,6 +9,7 @@
 //!
 //! If the clone has snapshots, librbd copies the object for those before any write, even one that covers it. An OSD
 //! ignores such a copy of an object that exists, so the login first makes the object itself, past librbd.
+//! It makes only what librbd would, since librbd alone keeps the object maps.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -115,19 +116,27 @@ async fn copy(
     let (set_bytes, is_striped) = (sets.bytes, sets.objects > 1);
     let missing = move |image: &Image| {
         let set = start..(start + set_bytes).min(image.size_bytes()?);
-        let is_inherited = start < image.shared_bytes()?
-            && (is_striped || image.own_data(set.clone())?.is_empty());
-        Ok(is_inherited.then_some(set))
+        let shared_bytes = image.shared_bytes()?;
+        let is_inherited =
+            start < shared_bytes && (is_striped || image.own_data(set.clone())?.is_empty());
+        Ok(is_inherited.then_some((set, shared_bytes)))
     };
-    if let Some(set) = open.on_own_thread(move |held| missing(&held.connection.image)).await? {
+    let missing = open.on_own_thread(move |held| missing(&held.connection.image)).await?;
+    if let Some((set, shared_bytes)) = missing {
         let (image, len) = (&open.connection.image, (set.end - set.start) as usize);
         let data = image.read(start, len).await?;
         image.lineage.check(&image.client).await?;
-        if open.call(has_snapshots).await? {
-            for (object, content) in sets.split(start, &data) {
-                let content = if is_zeros(&content) { &[] } else { &content[..] };
+        let snapshots = open.call(Image::snapshot_ids).await?;
+        if !snapshots.is_empty() {
+            let with_parent = (shared_bytes - start).div_ceil(sets.unit_bytes) as usize;
+            for (object, content) in sets.split(start, &data).take(with_parent) {
+                // librbd gives snapshots no copy of zeros, and so would not enter one in their maps.
+                let (content, left_out): (&[u8], &[u64]) =
+                    if is_zeros(&content) { (&[], &snapshots) } else { (&content, &[]) };
                 writer
-                    .send(open, 0..0, |it| it.client.copy_up(&sets.pool, &object, content))
+                    .send(open, 0..0, |it| {
+                        it.client.copy_up(&sets.pool, &object, content, left_out)
+                    })
                     .await?;
             }
         }

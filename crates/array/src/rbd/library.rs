@@ -94,6 +94,7 @@ library! {
     rados_ioctx_destroy(Handle);
     rados_ioctx_get_pool_name(Handle, *mut c_char, u32) -> c_int;
     rados_ioctx_get_namespace(Handle, *mut c_char, u32) -> c_int;
+    rados_ioctx_selfmanaged_snap_set_write_ctx(Handle, u64, *const u64, c_int) -> c_int;
     rados_ioctx_get_id(Handle) -> i64;
     rados_ioctx_set_namespace(Handle, *const c_char);
     rados_set_pool_full_try(Handle);
