@@ -66,7 +66,8 @@ fn the_daemons_unit_makes_no_folder_read_only() {
 }
 
 /// Installs these hooks, and returns the names of those that call the program when libvirt runs them all.
-fn acting_hooks(hooks: &[(&str, &str)], is_configured: bool) -> Result<String> {
+/// If there is an operator's command, the package is configured first, and the command then runs in `qemu.d`.
+fn acting_hooks(hooks: &[(&str, &str)], command: Option<&str>) -> Result<String> {
     let root = tempfile::tempdir()?;
     let install = |path: &str, text: &str| {
         let path = root.path().join(path);
@@ -78,8 +79,10 @@ fn acting_hooks(hooks: &[(&str, &str)], is_configured: bool) -> Result<String> {
     for (name, text) in hooks {
         install(&format!("etc/libvirt/hooks/qemu.d/{name}"), text)?;
     }
-    if is_configured {
+    if let Some(command) = command {
         call_in(root.path(), "tandem", POSTINST, &["configure", "0.6.0"])?;
+        let folder = root.path().join("etc/libvirt/hooks/qemu.d");
+        run_tool(Command::new("sh").args(["-ec", command]).current_dir(folder))?;
     }
     let libvirt = r#"for it in "$PWD"/etc/libvirt/hooks/qemu.d/*; do
         [ ! -x "$it" ] || NAME=${it##*/} PATH=$PWD/bin:$PATH "$it" guest started begin -; done"#;
@@ -94,12 +97,24 @@ fn exactly_one_hook_acts_whatever_copy_lies_beside_it() -> Result<()> {
         for (hook, other, acting) in
             [(HOOK, HOOK, "tandem"), (OLD_HOOK, HOOK, "tandem"), (HOOK, OLD_HOOK, copy)]
         {
-            assert_eq!(acting_hooks(&[("tandem", hook), (copy, other)], false)?, acting);
+            assert_eq!(acting_hooks(&[("tandem", hook), (copy, other)], None)?, acting);
         }
     }
-    assert_eq!(acting_hooks(&[("tandem", HOOK), ("tandem.dpkg-old", OLD_HOOK)], true)?, "tandem");
-    assert_eq!(acting_hooks(&[("tandem", HOOK), ("tandem-own", "#!/bin/sh\n")], false)?, "tandem");
+    assert_eq!(
+        acting_hooks(&[("tandem", HOOK), ("tandem.dpkg-old", OLD_HOOK)], Some(""))?,
+        "tandem"
+    );
+    assert_eq!(acting_hooks(&[("tandem", HOOK), ("tandem-own", "#!/bin/sh\n")], None)?, "tandem");
     let renamed = [("50-tandem", HOOK), ("tandem.dpkg-dist", HOOK)];
-    assert_eq!(acting_hooks(&renamed, false)?, "50-tandem");
+    assert_eq!(acting_hooks(&renamed, None)?, "50-tandem");
+    Ok(())
+}
+
+#[test]
+fn a_copy_that_dpkg_has_left_acts_once_it_is_moved_into_place() -> Result<()> {
+    let kept = [("tandem", OLD_HOOK), ("tandem.dpkg-dist", HOOK)];
+    assert_eq!(acting_hooks(&kept, Some("mv tandem.dpkg-dist tandem"))?, "tandem");
+    let replaced = [("tandem", HOOK), ("tandem.dpkg-old", OLD_HOOK)];
+    assert_eq!(acting_hooks(&replaced, Some("mv ../tandem.dpkg-old tandem"))?, "tandem");
     Ok(())
 }
