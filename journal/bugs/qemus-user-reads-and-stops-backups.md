@@ -20,3 +20,9 @@ The lock on the folder stays, because it is the only one that 0.6.0 sees. Passin
 ## What is left
 
 A folder that the operator has made writable for that group, or for everybody, keeps its mode, because the backups' user may rely on that. So does one that this user does not own. QEMU's user can lock those, and cannot read the runs in them.
+
+## A regression of this fix
+
+A tester of the fix gave the folder another group and the setgid bit, as the changelog says. The next run cleared that bit, and the group could read no new run. Linux drops the bit in any `chmod` by a user outside the group.
+
+Such a user now leaves that folder's mode alone, so other users can lock it until the operator runs `chmod o-r`. A new folder is made without that right. The test is `a_folder_keeps_its_setgid_bit_if_the_backups_user_is_not_in_its_group`.

@@ -16,6 +16,8 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsE
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
+use rustix::process::{getegid, getgroups};
+use rustix::thread::{CapabilitySet, capabilities};
 use tandem_admin::Config;
 use tandem_protocol::JobName;
 
@@ -49,7 +51,9 @@ impl Folder {
         let socket_dirs = config.hosts.values().map(|it| it.socket_dir.clone()).collect();
         let absolute = std::path::absolute(path)?;
         let new = Vec::from_iter(absolute.ancestors().take_while(|it| !it.exists()));
-        fs::create_dir_all(path)?;
+        absolute.parent().map_or(Ok(()), fs::create_dir_all)?;
+        // It may inherit a setgid bit, which can keep its mode from being changed.
+        DirBuilder::new().recursive(true).mode(0o771).create(path)?;
         new.iter().filter_map(|it| it.parent()).try_for_each(|it| File::open(it)?.sync_all())?;
         let directory = File::open(path)?;
         // Whoever can open the folder can lock it. The rights of one that was made for others to write to stay.
@@ -184,10 +188,18 @@ fn has_guests_group(file: &Metadata, socket_dirs: &BTreeSet<PathBuf>) -> bool {
 fn withhold(file: &File, bits: impl FnOnce(&Metadata) -> u32) -> io::Result<()> {
     let found = file.metadata()?;
     let mode = found.mode() & !bits(&found);
-    if mode != found.mode() {
+    // A group that keeps its rights needs the setgid bit to read new runs.
+    let needs_setgid = mode & libc::S_ISGID != 0 && mode & GROUP != 0;
+    if mode != found.mode() && (!needs_setgid || keeps_setgid(found.gid())?) {
         let _ = file.set_permissions(Permissions::from_mode(mode));
     }
     Ok(())
+}
+
+/// Whether Linux leaves the setgid bit when this process changes the mode of a file of `group`.
+fn keeps_setgid(group: u32) -> io::Result<bool> {
+    let is_member = getgroups()?.iter().chain([&getegid()]).any(|it| it.as_raw() == group);
+    Ok(is_member || capabilities(None)?.effective.contains(CapabilitySet::FSETID))
 }
 
 /// Whether `tandem backup` has made up this name, for any folder.
