@@ -19,3 +19,11 @@ That alone would stop every backup at each retirement. So a host's key may now h
 ## Cost
 
 A backup that cannot read its host's key needs the new files after each revocation, and the command says so. A daemon of 0.6.0 goes on admitting the old key, and refuses the host's.
+
+## A regression of this fix
+
+A tester of the fix retired a host while a backup ran on another. The run had chosen its key once, took every refusal for silence, and waited at its release with its checkpoint and its folder's lock.
+
+The client now chooses again whenever no host answers, and fails with `no-backup-key` if it has no current key. It does not choose before every call, because a daemon of 0.6.0 admits only the old key. The tests are `a_run_whose_key_is_revoked_goes_on_with_its_hosts_key` and `a_run_whose_only_key_is_revoked_fails_and_says_so`, in `lab/e2e/tests/backups.rs`.
+
+A run that fails so cannot release its checkpoint, which expires in 15 minutes. A run learns of a revocation only from the list in its `certs` folder, which the daemon keeps current. With a folder of its own, it waits and says to copy the key again, and goes on once that is done.

@@ -7,7 +7,7 @@ use std::net::{Shutdown, TcpListener, TcpStream};
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::{Command, Output, Stdio};
 use std::sync::mpsc;
 use std::time::Instant;
 use std::{fs, io, thread};
@@ -17,6 +17,7 @@ use serde_json::{Value, json};
 use tandem_admin::Config;
 use tandem_cluster::harness::{Cluster, KillOnDrop, TIMEOUT, run_tool, wait_for};
 use tandem_guest::Client;
+use tandem_tls::RevocationList;
 
 use crate::idle_qemu::qemu_with;
 
@@ -398,6 +399,28 @@ fn a_guests_qemu_can_neither_read_backups_nor_lock_their_folder() -> Result<()> 
     Ok(())
 }
 
+#[test]
+fn a_folder_keeps_its_setgid_bit_if_the_backups_user_is_not_in_its_group() -> Result<()> {
+    let (cluster, copiers) = (cluster()?, 64998);
+    let folder = cluster.dir().join("backups");
+    Disk::full(&cluster, "vm", 1)?;
+    fs::create_dir(&folder)?;
+    chown(&folder, None, Some(copiers))?;
+    fs::set_permissions(&folder, fs::Permissions::from_mode(0o2755))?;
+    // Without that capability, root loses the bit as any other user does.
+    let (run, mut user) = (backup(&cluster, &["vm"])?, Command::new("setpriv"));
+    user.args(["--bounding-set=-fsetid", "--inh-caps=-fsetid"]);
+    user.arg(run.get_program()).args(run.get_args());
+    user.envs(run.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let image = image(&serde_json::from_str::<Value>(&run_tool(&mut user)?)?["disks"]["vm"])?;
+    assert_eq!(folder.metadata()?.mode() & 0o7777, 0o2755);
+    assert_eq!(image.metadata()?.gid(), copiers);
+
+    back_up(&cluster, &["vm"])?;
+    assert_eq!(folder.metadata()?.mode() & 0o7777, 0o2751);
+    Ok(())
+}
+
 /// Has a run reach only h1, and through a gate. That asks `admits` about each call, with whether the run
 /// has begun to copy `vm`.
 fn gate(cluster: &Cluster, mut admits: impl FnMut(bool) -> bool + Send + 'static) -> Result<()> {
@@ -459,6 +482,48 @@ fn failure_after_copy(
     meanwhile(shown["checkpoint"]["job"].as_str().context("no job")?)?;
     drop(go_on);
     run.join().expect("it does not panic")
+}
+
+/// Revokes the backups' key between a run's copy and its release. The run can also read `keys`.
+fn run_across_a_revocation(cluster: &Cluster, keys: &[&str]) -> Result<Output> {
+    let mut command = backup(cluster, &["vm"])?;
+    let certs = cluster.dir().join("backup-user");
+    let hand_over = |name: &str| fs::copy(cluster.dir().join("certs").join(name), certs.join(name));
+    keys.iter().try_for_each(|it| hand_over(it).map(drop))?;
+    let ((copied, has_copied), (go_on, may_go_on)) = (mpsc::channel(), mpsc::channel::<()>());
+    gate(cluster, move |is_late| {
+        !is_late || copied.send(()).is_err() || may_go_on.recv().is_err()
+    })?;
+    let run = thread::spawn(move || command.output());
+    has_copied.recv_timeout(TIMEOUT)?;
+    cluster.run(&["certs", "revoke", "h3"])?;
+    // A daemon keeps its own folder's list current.
+    fs::create_dir(certs.join("revoked"))?;
+    fs::copy(RevocationList::path(&cluster.dir().join("certs")), RevocationList::path(&certs))?;
+    drop(go_on);
+    Ok(run.join().expect("it does not panic")?)
+}
+
+#[test]
+fn a_run_whose_key_is_revoked_goes_on_with_its_hosts_key() -> Result<()> {
+    let cluster = cluster()?;
+    let disk = Disk::full(&cluster, "vm", 1)?;
+    let output = run_across_a_revocation(&cluster, &["host-h1.crt", "host-h1.key"])?;
+    ensure!(output.status.success(), "{output:?}");
+    let report: Value = serde_json::from_slice(&output.stdout)?;
+    ensure!(contents(&image(&report["disks"]["vm"])?)? == disk.model);
+    ensure!(cluster.json::<Value>(&["disk", "show", "vm"])?["checkpoint"].is_null());
+    Ok(())
+}
+
+#[test]
+fn a_run_whose_only_key_is_revoked_fails_and_says_so() -> Result<()> {
+    let cluster = cluster()?;
+    Disk::full(&cluster, "vm", 1)?;
+    let output = run_across_a_revocation(&cluster, &[])?;
+    let said = String::from_utf8([output.stdout, output.stderr].concat())?;
+    ensure!(!output.status.success() && said.contains("has no current key"), "{said}");
+    Ok(())
 }
 
 /// Leaves `job` with a checkpoint that the disk takes for its first, and that has more writes.

@@ -1,7 +1,7 @@
 //! The commands that a backup needs. A host carries them out, so its key need not reach etcd.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::OnceLock;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use serde::Deserialize;
@@ -26,7 +26,9 @@ const NOTHING_LEFT: [&str; 4] =
 
 /// Asks the first host that answers.
 pub struct BackupClient {
-    hosts: Vec<HostClient>,
+    config: Config,
+    /// They have the key that was chosen last.
+    hosts: Mutex<Vec<HostClient>>,
 }
 
 /// What a caller needs of an [`Operation`](super::operation_table::Operation).
@@ -42,16 +44,26 @@ impl BackupClient {
         !has_key(config, Role::Admin)
     }
 
-    /// Uses the backups' key. If that is missing or has been revoked, it uses the admin's or else the host's own.
+    /// Fails unless this user has a current key.
     pub fn new(config: Config) -> Result<Self> {
-        let backups = has_key(&config, Role::Backup).then(|| config.credentials(Role::Backup));
+        Ok(Self { hosts: Self::choose_key(&config)?.into(), config })
+    }
+
+    fn hosts(&self) -> MutexGuard<'_, Vec<HostClient>> {
+        self.hosts.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Uses the backups' key. If that is missing or has been revoked, it uses the admin's or else the host's own.
+    fn choose_key(config: &Config) -> Result<Vec<HostClient>> {
+        let backups = has_key(config, Role::Backup).then(|| config.credentials(Role::Backup));
         let is_current =
             |it: &Option<Credentials>| !it.as_ref().is_some_and(Credentials::is_revoked);
         let own = config.own_role();
         let credentials = match backups.transpose()?.filter(is_current) {
             Some(credentials) => credentials,
             None => {
-                config.credentials(own).map_err(|_| Error::NoBackupKey(config.certs.clone()))?
+                let current = config.credentials(own).ok().filter(is_current);
+                current.ok_or_else(|| Error::NoBackupKey(config.certs.clone()))?
             }
         };
         let client = |(host, it): (&_, &crate::config::HostSection)| HostClient {
@@ -65,7 +77,7 @@ impl BackupClient {
         if credentials.as_ref().is_some_and(|it| matches!(it.role(), Role::Host(_))) {
             hosts.truncate(1);
         }
-        Ok(Self { hosts })
+        Ok(hosts)
     }
 
     /// The names of a group's disks. It fails if there is none. A host of release 0.6.0 names only the members, so
@@ -175,7 +187,8 @@ impl BackupClient {
         let is_passing = |it: &Problem| {
             matches!(it.code, ProblemCode::Unavailable | ProblemCode::NoSuchOperation)
         };
-        for client in &self.hosts {
+        let hosts = self.hosts().clone();
+        for client in &hosts {
             match call(client).await {
                 Ok(answer) => return Ok(answer),
                 Err(CallError::Answered(problem)) if !is_passing(&problem) => {
@@ -185,8 +198,14 @@ impl BackupClient {
             }
         }
         // A host hangs up on a key that it refuses, and so does one that is overloaded or stopping.
+        match Self::choose_key(&self.config) {
+            Ok(for_next_call) => *self.hosts() = for_next_call,
+            Err(error @ Error::NoBackupKey(_)) => return Err(error),
+            // New files may be half copied.
+            Err(_) => {}
+        }
         let uses_backups_key =
-            self.hosts.iter().flat_map(|it| &it.credentials).any(|it| it.role() == Role::Backup);
+            hosts.iter().flat_map(|it| &it.credentials).any(|it| it.role() == Role::Backup);
         Err(match first_failure {
             Some(Error::Silent(why)) if uses_backups_key => Error::Silent(format!(
                 "{why}. If backup.key has been replaced since it was copied here, copy it again. Otherwise"
