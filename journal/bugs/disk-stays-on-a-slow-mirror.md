@@ -21,3 +21,11 @@ Hedging by the quickest member was not built. In a surge, an idle standby's old 
 ## Cost
 
 Where one partner is much nearer than another, the near one fills first, until it is full enough to slow a disk. A standby that has never been active is still tried only at random.
+
+This and the other fixes of the limits (73a7bed0) were timed in turn with 8d3a690c, in plain builds, for 3 s each. These are small writes' p99 in µs. The hypervisor disturbed all but one round of each,
+and those two show no cost. The rest cannot exclude one.
+
+| build | the hypervisor's wait, s | `peak` | `mixed` | `database` |
+| --- | --- | --- | --- | --- |
+| before | 0.7, 1.32, **0.08**, 1.44 | 238, 206, **157**, 245 | 413, 599, **292**, 415 | 662, 210, **361**, 2,660 |
+| after | 0.69, **0.05**, 5.14, 0.76 | 260, **162**, 510, 319 | 245, **266**, 17,955, 597 | 846, **293**, 1,416, 1,463 |

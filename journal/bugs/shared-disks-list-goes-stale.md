@@ -23,6 +23,9 @@ An entry is copied to ledgers and superblocks, so it names at most 32 guests. A 
 
 It costs two writes of a shared disk's entry for each boot, and one more read for each backup. Neither the format nor the wire changes.
 
+A tester then found that this dropped a disk from a running guest's backups while its proxy was away. A guest whose own QEMU was never seen on the disk now keeps it until it stops without it, or the disk is detached.
+`a_shared_disk_that_was_given_to_a_guest_stays_its_own_while_no_proxy_is_connected` tests that.
+
 ## What is left
 
 This is by the code. The mark counts only on the guest's own host, so a guest that was not named loses the disk from its backups if that is moved away alone.

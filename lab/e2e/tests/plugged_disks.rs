@@ -182,6 +182,19 @@ fn a_shared_disk_leaves_the_backups_as_soon_as_it_is_unplugged() -> Result<()> {
 }
 
 #[test]
+fn a_shared_disk_that_was_given_to_a_guest_stays_its_own_while_no_proxy_is_connected() -> Result<()>
+{
+    let (cluster, _qemu) = running_guest()?;
+    cluster.run(&["disk", "set", "vol", "--shared"])?;
+    // This is what `disk attach --guest` stores, for a guest that the hook has started.
+    wait_for("the entry", || cluster.edit_entry("vol", |it| _ = it.name_guest("alice", |_| {})))?;
+    assert_eq!(covered(&cluster)?, BOTH);
+    cluster.run(&["disk", "detach", "vol"])?;
+    assert_eq!(covered(&cluster)?, ["root"]);
+    Ok(())
+}
+
+#[test]
 fn a_shared_disk_leaves_a_stopped_guests_backups_when_it_is_detached() -> Result<()> {
     let (cluster, qemu) = guest_with_shared_disk()?;
     drop(qemu);

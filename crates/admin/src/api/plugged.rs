@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::routes::Answer;
 use super::{Daemon, Problem};
-use crate::operations::{group_of_qemu, may_be_proxy};
+use crate::operations::{group_of_qemu, may_have_proxy};
 
 const RETRY_EVERY: Duration = Duration::from_secs(1);
 /// A QEMU that starts or stops has only some of its disks open for a moment.
@@ -142,7 +142,7 @@ impl Lookout {
         let (mut runs_here, mut unplugged) = (false, Vec::new());
         for entry in others {
             let names = self.names_on(&entry).await?;
-            if !names.iter().any(|it| is_its(it) || may_be_proxy(it, group, &entry)) {
+            if !names.iter().any(is_its) && !may_have_proxy(group, &entry) {
                 unplugged.push(entry);
             }
         }

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::attachment::ask_the_owner;
 use super::guests_disks::attached_to;
-use super::{CheckpointTerms, Guests, Operator, POLL, group_of_qemu, may_be_proxy};
+use super::{CheckpointTerms, Guests, Operator, POLL, group_of_qemu, may_have_proxy};
 use crate::Error;
 use crate::api::{Overrides, Sockets, Verb, new_caller};
 use crate::error::Result;
@@ -107,8 +107,7 @@ impl Operator {
             };
             let users = Vec::from_iter(clients.iter().filter_map(|it| group_of_qemu(it)));
             let is_open = users.iter().any(|it| it == group);
-            let is_unplugged =
-                is_running && !clients.iter().any(|it| may_be_proxy(it, group, entry));
+            let is_unplugged = is_running && !may_have_proxy(group, entry);
             if !is_open && (is_unplugged || !users.is_empty() && !spec.is_shared) {
                 continue;
             }
